@@ -43,7 +43,6 @@ void Recorder::resume() {
     });
     if (const Json change = Json::parse(last_change, nullptr, false); change.is_object()) {
       progress_.revision = change.value("revision", progress_.revision);
-      progress_.time = time_in(change);
     }
     std::error_code error;
     if (!has_begun_) remove(file, error);
@@ -74,41 +73,65 @@ std::optional<Failure> Recorder::read_all() {
   // It reads the last action again, to see that the cluster goes on from there.
   Result<leases::Actions> page = source_.actions(std::max<std::uint64_t>(progress_.action, 1) - 1);
   if (!page) return page.failure();
+  Result<Missed> missed = read_missed(page.value());
+  if (!missed) return missed.failure();
   if (!std::exchange(has_begun_, true)) {
     progress_.revision = page->revision.value;
     progress_.time = page->date;
   }
+  progress_.read_at = page->date;
   if (files_.number() == 0) begin_file();
   const std::uint64_t gaps = gaps_;
-  add_actions(page.value());
+  if (missed->follows_a_gap) mark_gap_in_actions();
+  add_actions(missed->older.empty() ? page->actions : missed->older);
   if (auto failure = read_changes(page.value(), was_idle)) return failure;
   if (listing_ && listing_->has_all) {
     end_listing_after(page->revision.value);
   } else if (auto failure = listing_due_ || listing_ ? read_names() : std::nullopt) {
     return failure;
   }
-  caught_up_ =
-      !page->more && !listing_ && gaps == gaps_ && progress_.revision >= page->revision.value;
+  caught_up_ = !page->more && missed->older.empty() && !listing_ && gaps == gaps_ &&
+               progress_.revision >= page->revision.value;
   return std::nullopt;
 }
 
-void Recorder::add_actions(const leases::Actions& page) {
-  const leases::Action* first = page.actions.empty() ? nullptr : &page.actions.front();
+Result<Recorder::Missed> Recorder::read_missed(const leases::Actions& page) {
+  Missed missed;
+  if (page.actions.empty() || page.actions.front().number <= progress_.action + 1) return missed;
+  const std::uint64_t first = page.actions.front().number;
+  Result<leases::Actions> older = source_.older_actions(progress_.action);
+  if (!older) return older.failure();
+  missed.older = std::move(older->actions);
+  std::erase_if(missed.older, [&](const leases::Action& action) { return action.number >= first; });
+  if (!has_begun_ || progress_.action > 0) return missed;
+  // With no number to go by, it may have missed some if the cluster has no room for more.
+  Result<leases::Actions> last = source_.actions(first + leases::kMaxActions - 2);
+  if (!last) return last.failure();
+  missed.follows_a_gap = !last->actions.empty();
+  return missed;
+}
+
+void Recorder::add_actions(const std::vector<leases::Action>& actions) {
   const std::uint64_t last = progress_.action;
-  const bool goes_on =
-      first != nullptr && (first->number == last + 1 ||
-                           (first->number == last && first->by.time == progress_.action_time));
-  if (last > 0 && !goes_on) {
-    ++gaps_;
+  const bool is_another_history =
+      actions.empty() ||
+      (actions.front().number == last && actions.front().by.time != progress_.action_time);
+  if (last > 0 && is_another_history) {
     progress_.action = 0;  // So the next step begins with the oldest that the cluster has.
-    return mark(kGapInActions, std::exchange(progress_.action_time, {}));
+    return mark_gap_in_actions();
   }
-  for (const leases::Action& action : page.actions) {
+  for (const leases::Action& action : actions) {
     if (action.number == last) continue;
+    if (progress_.action > 0 && action.number > progress_.action + 1) mark_gap_in_actions();
     add_action(lines_, action);
     progress_.action = action.number;
     progress_.action_time = action.by.time;
   }
+}
+
+void Recorder::mark_gap_in_actions() {
+  ++gaps_;
+  mark(kGapInActions, progress_.action_time);
 }
 
 std::optional<Failure> Recorder::read_changes(const leases::Actions& present, bool may_wait) {
@@ -119,18 +142,40 @@ std::optional<Failure> Recorder::read_changes(const leases::Actions& present, bo
     progress_.revision = present.revision.value;
     progress_.listed_from = progress_.listed_to = 0;
     listing_.reset();
+    milestone_.reset();
     listing_due_ = true;
     mark(kGapInChanges, std::exchange(progress_.time, present.date));
     return std::nullopt;
   }
-  for (const Change& change : news->changes) add_change(lines_, change);
+  for (const Change& change : news->changes) {
+    add_change(lines_, change);
+    progress_.read_at = std::max(progress_.read_at, change.by.time);
+  }
   progress_.revision = news->through;
   const Change* last = news->changes.empty() ? nullptr : &news->changes.back();
-  if (last != nullptr) progress_.time = last->by.time;
   const Revision dated = present.revision.value;
-  if (news->through >= dated && (last == nullptr || last->revision <= dated)) {
-    progress_.time = present.date;
+  if (news->through >= dated && (last == nullptr || last->revision <= dated))
+    return advance_time(present.date);
+  return last != nullptr ? advance_time(std::max(last->by.time, progress_.time)) : pass_milestone();
+}
+
+std::optional<Failure> Recorder::advance_time(WallTime read_up_to) {
+  if (auto failure = pass_milestone(); failure || milestone_) return failure;
+  milestone_ = {read_up_to, progress_.revision};
+  return pass_milestone();
+}
+
+std::optional<Failure> Recorder::pass_milestone() {
+  if (!milestone_) return std::nullopt;
+  auto& [time, through, covered_by] = *milestone_;
+  if (!covered_by) {
+    Result<std::optional<Revision>> answer = source_.revision_covering(through);
+    if (!answer) return answer.failure();
+    covered_by = answer.value();
   }
+  if (!covered_by || progress_.revision < covered_by) return std::nullopt;
+  progress_.time = time;
+  milestone_.reset();
   return std::nullopt;
 }
 

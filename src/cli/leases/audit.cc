@@ -7,6 +7,7 @@
 #include "cli/leases/access.h"
 #include "cli/leases/doorbell.h"
 #include "cli/output.h"
+#include "leases/streams.h"
 #include "leases/validation.h"
 #include "trail/query.h"
 #include "trail/recorder.h"
@@ -24,6 +25,14 @@ class ClusterSource final : public trail::Source {
         .wait();
   }
 
+  Result<leases::Actions> older_actions(std::uint64_t after) override {
+    const leases::Request request = leases::ListOlderActions{after};
+    Result<leases::Actions> page = api::plain_call<leases::Actions>(*engine_, request).wait();
+    // Only a server that does not know this request can find it invalid.
+    if (!page && page.failure().code == Failure::Code::kInvalid) return leases::Actions{};
+    return page;
+  }
+
   Result<Changes> changes(Revision after, bool may_wait) override {
     if (!watch_ || watch_->revision() != after) {
       Result<Watch> watch = client_.watch(prefix_, {.after = after}).wait();
@@ -31,6 +40,14 @@ class ClusterSource final : public trail::Source {
       watch_ = std::move(watch).value();
     }
     return watch_->next(may_wait ? 500ms : 20ms).wait();
+  }
+
+  Result<std::optional<Revision>> revision_covering(Revision through) override {
+    const leases::Request request =
+        leases::ReadRange{leases::Subject::kChanges, prefix_, {}, leases::position_of({through})};
+    Result<leases::Piece> piece = api::plain_call<leases::Piece>(*engine_, request).wait();
+    if (!piece) return piece.failure();
+    return piece->more ? std::nullopt : std::optional(piece->newest.value);
   }
 
   Result<Page> names(const std::string& after) override {

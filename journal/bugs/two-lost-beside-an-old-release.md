@@ -7,18 +7,17 @@
 **Cause.** Only the candidate counts a quorum, and 0.2.0 lets lost disks use up the whole allowance for forgetting.
 
 **The fix.** The two rules differ in one case: f disks are lost, and one of the others is unproven. The old rule then needs every replica's promise, so any one replica can prevent it.
-A replica now ignores every candidate while the pre-votes that it has heard since its last view show that case, until the operator's order reaches it.
-
-That left a replica that cannot hear an empty one. To a verified replica, the candidate's question then looks like an ordinary election across a broken link, in which it must promise.
-We first took that for the end of it. But the view's start says what the candidate counted: its witnesses are the verified disks, and its roster has the unproven ones.
-So a replica with data now refuses a view whose count is a bare majority with an untrusted disk in it, and without its vote nothing is saved.
-An empty replica has no vote to withhold. It withholds its promise until the pre-votes that it has heard are a quorum by the new rule.
+An unproven or empty replica now withholds its promise until the pre-votes that it has heard are a quorum by the new rule.
+A verified one cannot: to it, the question looks like an ordinary election across a broken link. But the view's start says what the candidate counted, since its witnesses are the verified disks and its roster has the unproven ones.
+So a verified replica refuses a view whose count is a bare majority with an untrusted disk in it. Without its vote, that view verifies nobody and saves nothing.
 Both rules hold only at cluster version 1. An empty disk learns that the version is higher from any peer's echo, so they block no recovery in a finalized cluster.
 
+**What failed.** At first a replica withheld its promise only once it had heard both empty disks. One broken link defeated that.
+Then unproven replicas judged the view's start too. But a leader sets the witnesses to zero once they have voted, so a replica that came late refused a good view for ever. The simulator showed it in one of 400 seeds.
+
 **The cost.** No format changes. `trust-disks` must now reach every replica, and the command already sent it to all.
-At version 1, a recovery that needs an empty replica's promise now also needs that replica to hear the others.
+At version 1, a recovery that needs unproven disks now also needs each replica that is not verified to hear a quorum, and not only the candidate.
 
-**What is left.** A pre-vote does not show that a disk is from a second `init`, or has been replaced, so such a disk counts as what it takes itself for.
-That matters only while all three replicas with the data still run 0.2.0.
+**What is left.** A pre-vote does not show that a disk is from a second `init`, or has been replaced, so such a disk counts as what it takes itself for. So does one that was emptied after its last pre-vote that was heard.
 
-**The test** is `tests/faults/two_lost_beside_an_old_release.py`, with four replicas upgraded, with one rebooted one, and with one empty one. `DEAF=1` breaks the link. `4 INIT=1` is expected to fail.
+**The test** is `tests/faults/two_lost_beside_an_old_release.py`, with four replicas upgraded, with one rebooted one, with one verified one, and with one empty one. `DEAF=1` breaks the link. With `INIT=1` it is expected to fail.

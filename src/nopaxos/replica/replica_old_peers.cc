@@ -1,6 +1,6 @@
 // A candidate of release 0.2.0 lets f lost disks excuse every unproven one, and so starts a view
-// that needs `trust-disks`. For that it needs the promise of each lost disk, and the vote of each
-// other one. So any one replica can stop it, even if that hears nobody but the candidate. See
+// that needs `trust-disks`. For that it needs the promise of every disk, and the vote of each
+// verified one. So any one replica can stop it, even if that hears nobody but the candidate. See
 // journal/bugs/two-lost-beside-an-old-release.md.
 #include "nopaxos/replica/replica.h"
 
@@ -9,14 +9,18 @@ namespace tidelock::nopaxos {
 // An empty replica knows the cluster version only from its peers' echoes.
 bool Replica::may_have_old_peers() const { return config().version == kVersion1 && !heard_echo_; }
 
-bool Replica::could_excuse_an_old_copy() const {
-  return may_have_old_peers() && ledger_.standing().counts_as() == Trust::kLost &&
-         !pre_vote_.rules_out_need_of_order();
+// An ordinary election needs only verified disks, so the others can wait to be sure.
+bool Replica::withholds_promise() const {
+  return may_have_old_peers() && announced_trust() != Trust::kVerified &&
+         !pre_vote_.has_heard_a_quorum(announced_trust());
 }
 
-// The view's witnesses are the verified disks that it counted, and its roster has the unproven.
+// The view's roster has the unproven disks that it counted. Its witnesses are the verified ones,
+// until all those have voted.
 bool Replica::skipped_the_order(const StartView& start) const {
-  if (!may_have_old_peers() || ledger_.standing().counts_as() == Trust::kLost) return false;
+  if (!may_have_old_peers() || announced_trust() != Trust::kVerified || start.witnesses == 0) {
+    return false;
+  }
   std::size_t counted = start.witnesses;
   bool all_trusted = true;
   for (ReplicaIndex place = 0; place < kMaxReplicas; ++place) {

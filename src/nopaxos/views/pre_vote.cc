@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "nopaxos/views/trust_count.h"
+
 namespace tidelock::nopaxos {
 namespace {
 
@@ -73,7 +75,7 @@ void PreVote::forget_trust() {
 }
 
 // A peer falls silent while it answers a candidate, so its last word counts, however old.
-TrustCount PreVote::count_last_words(Trust own, bool unheard_are_lost) const {
+bool PreVote::has_heard_a_quorum(Trust own) const {
   const Membership& group = context_.newest_group();
   TrustCount tally;
   const auto count = [&](ReplicaIndex place, Trust trust, Incarnation process) {
@@ -82,22 +84,10 @@ TrustCount PreVote::count_last_words(Trust own, bool unheard_are_lost) const {
   count(context_.self, own, context_.incarnation);
   context_.for_each_peer([&](ReplicaIndex peer) {
     const Heard& heard = heard_[peer];
-    if (heard.since_last_view) {
-      count(peer, heard.suspicion.trust, heard.suspicion.incarnation);
-    } else if (unheard_are_lost) {
-      count(peer, Trust::kLost, {});
-    }
+    count(peer, heard.since_last_view ? heard.suspicion.trust : Trust::kLost,
+          heard.suspicion.incarnation);
   });
-  return tally;
-}
-
-bool PreVote::shows_need_of_order(Trust own) const {
-  return count_last_words(own, /*unheard_are_lost=*/false).needs_order(context_.newest_group());
-}
-
-bool PreVote::rules_out_need_of_order() const {
-  return count_last_words(Trust::kLost, /*unheard_are_lost=*/true)
-      .is_quorum(context_.newest_group());
+  return tally.is_quorum(group);
 }
 
 std::vector<ReplicaIndex> PreVote::absent() const {

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "nopaxos/state/context.h"
-#include "nopaxos/views/trust_count.h"
 
 namespace tidelock::nopaxos {
 
@@ -24,11 +23,9 @@ class PreVote {
   // This replica has installed a view, which may have verified any disk.
   void forget_trust();
 
-  // Whether so many disks have said that they are lost that no view may start without
-  // `trust-disks`. `own` is this replica's trust.
-  [[nodiscard]] bool shows_need_of_order(Trust own) const;
-  // Whether those that have been heard are a quorum, even if all the others are lost.
-  [[nodiscard]] bool rules_out_need_of_order() const;
+  // Whether those that have been heard are a quorum, even if all the others are lost. `own` is this
+  // replica's trust.
+  [[nodiscard]] bool has_heard_a_quorum(Trust own) const;
 
   [[nodiscard]] std::vector<ReplicaIndex> absent() const;
   [[nodiscard]] Slot saved_by_two() const;  // The second sync point of peers that could lead.
@@ -40,7 +37,6 @@ class PreVote {
     bool since_last_view = false;
   };
 
-  [[nodiscard]] TrustCount count_last_words(Trust own, bool unheard_are_lost) const;
   [[nodiscard]] const Suspicion* recent(ReplicaIndex peer) const;
 
   Context& context_;

@@ -71,10 +71,6 @@ class TrustCount {
     const std::size_t least_hidden = untrusted > 0 ? 1 : 0;
     return verified_ + unproven_ - std::max(hidden, least_hidden) >= group.majority();
   }
-  // Whether no further replica could make this a quorum, unless an operator trusts the disks.
-  [[nodiscard]] bool needs_order(const Membership& group) const {
-    return lost_ + group.majority() >= group.size() && untrusted_ > 0;
-  }
   [[nodiscard]] bool needs_unproven(const Membership& group) const {
     return verified_ < group.majority();
   }

@@ -23,7 +23,7 @@ void take_seats(std::vector<Server>& servers, const auto& seats, auto make) {
     }
     servers[place] = make(seat, servers[place]);
     servers[place].id = seat.id;
-    servers[place].zone = seat.zone;
+    if (!seat.zone.empty()) servers[place].zone = seat.zone;
   }
 }
 
@@ -43,9 +43,16 @@ void name_data_directories(Config& config) {
   }
 }
 
-void seed_zones(auto& logged, const auto& listed) {
+// Every file has the founders, so nothing logs their moves. Their seats follow the file instead.
+void seed_seats(auto& logged, const auto& listed) {
+  const auto is_founder = [](const nopaxos::Seat& seat) {
+    return seat.id == nopaxos::MemberId{} && !seat.address.empty();
+  };
   for (std::size_t place = 0; place < logged.size(); ++place) {
     if (logged[place].zone.empty()) logged[place].zone = listed[place].zone;
+    if (!is_founder(logged[place]) || !is_founder(listed[place])) continue;
+    logged[place].address = listed[place].address;
+    logged[place].client_address = listed[place].client_address;
   }
 }
 
@@ -79,8 +86,8 @@ nopaxos::MemberList seed_members(nopaxos::MemberList logged, const Config& confi
     logged.sequencers = listed.sequencers;
     logged.removed_proxies &= ~proxy_bits(config);
   }
-  seed_zones(logged.replicas, listed.replicas);
-  seed_zones(logged.sequencers, listed.sequencers);
+  seed_seats(logged.replicas, listed.replicas);
+  seed_seats(logged.sequencers, listed.sequencers);
   logged.proxies |= proxy_bits(config) & ~logged.removed_proxies;
   logged.made_in = {};
   return logged;

@@ -10,7 +10,8 @@ namespace tidelock::config {
 [[nodiscard]] nopaxos::MemberList list_members(const Config& config);
 
 // The list that a change must edit: `logged`, with what the log does not have yet from `config`.
-// That is the proxies and zones that it lacks, and every seat if `config` is the only source.
+// That is the proxies and zones that it lacks, the founders' addresses, and every seat if `config`
+// is the only source.
 [[nodiscard]] nopaxos::MemberList seed_members(nopaxos::MemberList logged, const Config& config);
 
 // `config` with the servers of `list`, unless `config` is as new. The file still gives the address

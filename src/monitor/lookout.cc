@@ -20,7 +20,8 @@ std::filesystem::file_time_type written(const config::Path& file) {
 
 }  // namespace
 
-Lookout::Line::Line(config::Config given) : config(std::move(given)) {}
+Lookout::Line::Line(config::Config given, const nopaxos::MemberList& members)
+    : file(std::move(given)), config(with_members(file, members)) {}
 
 Lookout::Lookout(config::Path config_file)
     : config_file_(std::move(config_file)),
@@ -82,10 +83,8 @@ bool Lookout::follow_members() {
     return false;
   }
   const std::optional members = line_->surveyor.ask_for_members();
-  if (!members) return false;
-  config::Config present = with_members(line_->config, *members);
-  if (present.members_version == line_->config.members_version) return false;
-  line_ = std::make_unique<Line>(std::move(present));
+  if (!members || members->version() <= line_->config.members_version) return false;
+  line_ = std::make_unique<Line>(line_->file, *members);
   log::info("members changed");
   return true;
 }

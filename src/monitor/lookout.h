@@ -49,9 +49,10 @@ class Lookout {
 
   // The means of reaching the cluster that one configuration describes.
   struct Line {
-    explicit Line(config::Config given);
+    explicit Line(config::Config given, const nopaxos::MemberList& members = {});
 
-    config::Config config;
+    config::Config file;
+    config::Config config;  // The file's, with the logged members.
     seal::KeyringWatch keys{config.cluster_key, seal::KeyRole::kMonitor};
     server::Operator surveyor{config, keys};
     std::optional<Prober> prober;

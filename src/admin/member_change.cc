@@ -28,11 +28,24 @@ void put_in_place(std::vector<Server>& servers, std::size_t index, const Server&
 
 std::uint64_t bit_of(Member proxy) { return std::uint64_t{1} << proxy.index; }
 
+// Only a proxy itself can say whether it has old clients. The result is good only for asking them.
+config::Config with_running_proxies(const config::Config& listed) {
+  config::Config all = listed;
+  Operator admin(listed);
+  for (const std::uint8_t index : admin.survey(admin.survey_patience()).unlisted_proxies()) {
+    if (const std::optional address = admin.locate_proxy(index)) {
+      put_in_place(all.proxies, index, {*address, *address});
+    }
+  }
+  return all;
+}
+
 }  // namespace
 
 MemberChange::MemberChange(const config::Config& file, ListPrincipals list_principals)
     : list_principals_(std::move(list_principals)),
       before_(with_present_members(file)),
+      surveyed_(with_running_proxies(before_)),
       logged_(read_config(admin_)),
       status_(admin_.await(&ClusterStatus::serving, kMemberStepPatience)),
       group_(logged_.members.group_or(before_.protocol.group)),
@@ -154,7 +167,7 @@ void MemberChange::remove_sequencer(std::uint8_t index) {
 
 // Our file lacks a proxy that another operator has added, and the log one that only a file lists.
 bool MemberChange::is_taken(Member place) const {
-  if (exists(place, before_)) return true;
+  if (exists(place, surveyed_)) return true;
   return place.role == Member::Role::kProxy && place.index < nopaxos::kMaxProxies &&
          ((next_.proxies & bit_of(place)) != 0 || status_.unlisted_proxies().contains(place.index));
 }

@@ -46,7 +46,8 @@ class MemberChange {
   bool old_clients_may_hide_ = true;
   const config::Config before_;
   config::Config result_ = before_;
-  Operator admin_{before_};
+  const config::Config surveyed_;  // `before_`, and the running proxies that it lacks.
+  Operator admin_{surveyed_};
   nopaxos::ClusterConfig logged_;
   ClusterStatus status_;
   nopaxos::Membership group_;  // Before the change.

@@ -158,6 +158,27 @@ std::optional<nopaxos::MemberList> Operator::ask_for_members(Duration for_names)
   return latest ? std::optional(latest->members) : std::nullopt;
 }
 
+std::optional<net::HostPort> Operator::locate_proxy(std::uint8_t index) {
+  ++number_;
+  std::optional<Bytes> address;
+  for (const Instant end = net::now() + kFarthest; !address && net::now() < end;) {
+    for (const nopaxos::Node node : nodes_of(config_)) {
+      if (node.role == nopaxos::Role::kSequencer) port_.send(node, {number_, ReadMembers{index}});
+    }
+    const Instant ask_at = net::now() + kAskAgainAfter;
+    while (!address && net::now() < ask_at) {
+      poller_.wait_until(ask_at);
+      while (port_.socket().take_unreachable()) continue;
+      port_.drain([&](std::uint8_t /*index*/, const Numbered<Report>& report) {
+        const auto* members = std::get_if<MembersReport>(&report.body);
+        if (members == nullptr || report.number != number_ || !members->proxy_address) return;
+        address = members->proxy_address;
+      });
+    }
+  }
+  return address ? std::optional(net::HostPort::parse(*address)) : std::nullopt;
+}
+
 std::optional<ConfigReport> Operator::ask_about_config(std::uint8_t replica, const Order& order) {
   port_.send(nopaxos::replica_node(replica), {++number_, order});
   std::optional<Report> answer;

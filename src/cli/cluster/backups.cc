@@ -1,4 +1,5 @@
 // The commands that take, check and restore backups.
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
@@ -9,6 +10,7 @@
 #include "cli/cluster/operating.h"
 #include "cli/flags.h"
 #include "cli/output.h"
+#include "cli/stop_signal_set.h"
 #include "config/limit_keys.h"
 
 namespace tidelock::cli {
@@ -67,7 +69,19 @@ struct TakeBackup {
       warn("the cluster is not serving, so this backup may lack its last writes\n");
     }
     const auto pace = static_cast<std::uint64_t>(rate * kMebibyte);
-    return describe(options, file, take_backup(config, status, file, pace, show_progress()));
+    // A signal takes effect only once the draft has been deleted.
+    const sigset_t stops = stop_signal_set({SIGINT, SIGTERM, SIGHUP});
+    ::pthread_sigmask(SIG_BLOCK, &stops, nullptr);
+    const absl::Cleanup unblock = [&] { ::pthread_sigmask(SIG_UNBLOCK, &stops, nullptr); };
+    const auto until_stopped = [&, show = show_progress()](auto... progress) {
+      constexpr timespec kNoWait{};
+      if (const int signal = ::sigtimedwait(&stops, nullptr, &kNoWait); signal > 0) {
+        std::ignore = ::raise(signal);
+        throw Error("a signal stopped the backup");
+      }
+      show(progress...);
+    };
+    return describe(options, file, take_backup(config, status, file, pace, until_stopped));
   }
 };
 

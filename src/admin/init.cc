@@ -144,6 +144,14 @@ config::Path max_ttl_file(const config::Config& config) {
   return config.cluster_key.string() + ".max-ttl-ms";
 }
 
+void require_wait_of(leases::Millis earlier, const config::Config& config, leases::Millis wait) {
+  if (earlier <= wait) return;
+  throw Error(
+      "an earlier cluster had its keys here, and leases of up to {}, which this one would not wait "
+      "out. Keep that max_ttl and leave out --first, or delete {} once they have all run out",
+      config::duration_text(earlier), max_ttl_file(config).string());
+}
+
 // The record comes first, so that no key is ever without it.
 void write_cluster_key(const config::Config& config, const seal::Keyring& keyring) {
   record_max_ttl(config, config.limits.max_ttl);
@@ -285,12 +293,16 @@ void record_max_ttl(const config::Config& config, leases::Millis ttl) {
 }
 
 void require_wait_for_predecessor(const config::Config& config, leases::Millis wait) {
-  const leases::Millis earlier = earlier_max_ttl(config);
-  if (earlier <= wait) return;
-  throw Error(
-      "an earlier cluster had its keys here, and leases of up to {}, which this one would not wait "
-      "out. Keep that max_ttl and leave out --first, or delete {} once they have all run out",
-      config::duration_text(earlier), max_ttl_file(config).string());
+  if (!follows_another(config)) return;
+  const TtlRecord record(config);
+  const std::optional recorded = record.longest_ttl();
+  if (!recorded) {
+    throw Error(
+        "an earlier cluster had its keys here, and left no valid {} to say how long its leases "
+        "were. Delete {} once they have all run out",
+        record.file().filename().string(), max_ttl_file(config).string());
+  }
+  require_wait_of(std::max(*recorded, earlier_max_ttl(config)), config, wait);
 }
 
 bool create_cluster_key(const config::Config& config, seal::Roles roles) {
@@ -301,10 +313,11 @@ bool create_cluster_key(const config::Config& config, seal::Roles roles) {
                 config.cluster_key.string());
   }
   require_wait_for_predecessor(config, std::max(config.limits.max_ttl, config.limits.grants_from));
-  write_cluster_key(config, new_keyring(config, roles));
+  const seal::Keyring keyring = new_keyring(config, roles);
   const TtlRecord record(config);
-  record.erase();
-  record.cover(lineage_of(config), config.limits.max_ttl);
+  if (!follows_another(config)) record.erase();  // By the operator's word, those leases are over.
+  record.cover({keyring.lineage(), keyring.tokens_above}, config.limits.max_ttl);
+  write_cluster_key(config, keyring);
   return true;
 }
 
@@ -333,7 +346,8 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
   const seal::Keyring keyring = seal::read_keyring(config.cluster_key);
   require_predecessor_of(keyring, config);
   require_max_ttl_of(keyring, config);
-  require_wait_for_predecessor(config, std::max(config.limits.max_ttl, config.limits.grants_from));
+  require_wait_of(earlier_max_ttl(config), config,
+                  std::max(config.limits.max_ttl, config.limits.grants_from));
   const storage::PosixDisk::Options options = disk_options(config, replica);
   require_no_broken_link(options.directory);
   if (const auto objection = objection_to_remaking(config, replica)) throw Error("{}", *objection);

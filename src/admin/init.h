@@ -28,7 +28,7 @@ std::optional<config::Path> rewrite_config(const config::Path& file, const confi
 // Makes sure that a later `restore`, `accept-loss` or `init` here waits out leases of that TTL.
 // Throws Error if it cannot.
 void record_max_ttl(const config::Config& config, leases::Millis ttl);
-// Throws Error if their cluster allowed a lease that is longer than `wait`.
+// Throws Error unless their TtlRecord shows that no lease was longer than `wait`.
 void require_wait_for_predecessor(const config::Config& config, leases::Millis wait);
 
 // Keeps any other `init` or `restore` of `file` waiting while the result lives, and no other

@@ -67,7 +67,6 @@ leases::Limits change_limit(Operator& admin, const config::Config& config, std::
   const Lineage cluster = lineage_of(config);
   // A cluster may do without a record, since every recovery then waits for the operator.
   const bool none_elsewhere = other == OtherRecord::kIsGone;
-  if (none_elsewhere && record.is_writable()) record.cover(cluster, before.ttl_ceiling);
   const bool has_record = record.longest_ttl(cluster).has_value();
   if (after.in_force.max_ttl > before.ttl_ceiling && !has_record && !none_elsewhere) {
     throw ChangeFailed(
@@ -95,6 +94,8 @@ leases::Limits change_limit(Operator& admin, const config::Config& config, std::
                         "max_ttl is unchanged, so run this again");
   }
   if (after != before) log_limits(admin, logged, after);
+  // A new record comes last, so that after any failure it is still true that no machine has one.
+  if (none_elsewhere && record.is_writable()) record.cover(cluster, after.ttl_ceiling);
   return before.in_force;
 }
 

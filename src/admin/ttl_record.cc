@@ -80,6 +80,11 @@ std::optional<leases::Millis> TtlRecord::longest_ttl(const Lineage& cluster) con
   return std::ranges::any_of(cluster.keys, is_covered) ? std::optional(contents.ttl) : std::nullopt;
 }
 
+std::optional<leases::Millis> TtlRecord::longest_ttl() const {
+  const Contents contents = contents_of(file_);
+  return contents.clusters.empty() ? std::nullopt : std::optional(contents.ttl);
+}
+
 void TtlRecord::cover(const Lineage& cluster, leases::Millis ttl) const {
   const std::string action = "write " + file_.string();
   const net::Descriptor folder(::open(file_.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC),

@@ -28,6 +28,8 @@ class TtlRecord {
   [[nodiscard]] bool is_writable() const;
   // Nothing unless this is that cluster's own record.
   [[nodiscard]] std::optional<leases::Millis> longest_ttl(const Lineage& cluster) const;
+  // That of whichever clusters this is the record of, for a successor that has none of their keys.
+  [[nodiscard]] std::optional<leases::Millis> longest_ttl() const;
   // Makes this the record of a cluster that has none elsewhere. Its TTL never falls.
   void cover(const Lineage& cluster, leases::Millis ttl) const;
   // Earlier clusters in this place are then without a record.

@@ -23,7 +23,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// One for each cluster version, from 1. They differ only in the version of their snapshots.
+// One for each cluster version, from 1. The last one adds Backup::first_limits.
 constexpr std::array<std::string_view, nopaxos::kLatestVersion> kFormats{
     "tidelock backup 7\n", "tidelock backup 8\n", "tidelock backup 9\n"};
 constexpr std::string_view kFormat = kFormats.back();
@@ -96,6 +96,7 @@ std::optional<Backup> parse(BackupFile& file, const OnProgress& on_progress) {
   wire::Cursor in(head.substr(kFormat.size()));
   wire::get(in, backup.label);
   if (!head.starts_with(kOldestFormat)) wire::get(in, backup.key_ids);
+  if (head.starts_with(kFormat)) wire::get(in, backup.first_limits.emplace());
   if (!in.ok()) return std::nullopt;
   backup.state = std::make_unique<leases::LeaseMachine>(backup.label.limits);
   for (std::size_t done = head.size() - in.rest().size(); done < covered; done += kPiece) {
@@ -115,8 +116,8 @@ std::string_view backup_format(nopaxos::ClusterVersion version) {
 }
 
 void write_backup(const net::Descriptor& out, std::string_view action, ByteView labels,
-                  Download& download, std::uint64_t bytes_per_second,
-                  const OnProgress& on_progress) {
+                  const leases::Limits& first_limits, Download& download,
+                  std::uint64_t bytes_per_second, const OnProgress& on_progress) {
   RunningChecksum checksum;
   const auto write = [&](ByteView bytes) {
     checksum.add(bytes);
@@ -126,8 +127,10 @@ void write_backup(const net::Descriptor& out, std::string_view action, ByteView 
   download.copy(bytes_per_second, on_progress, [&](ByteView piece) {
     if (!std::exchange(has_begun, true)) {
       // Until an upgrade is finalized, the earlier release must be able to restore it.
-      write(backup_format(nopaxos::snapshot_version(piece)));
+      const std::string_view format = backup_format(nopaxos::snapshot_version(piece));
+      write(format);
       write(labels);
+      if (format == kFormat) write(wire::encode(first_limits));
     }
     write(piece);
   });
@@ -220,7 +223,7 @@ Backup take_backup(const config::Config& config, ClusterStatus status, const con
                     .slot = *slot};
   Bytes labels = wire::encode(label);
   wire::put(labels, seal::read_keyring(config.cluster_key).lineage());
-  write_backup(out, action, labels, *download, bytes_per_second, on_progress);
+  write_backup(out, action, labels, config.first_limits, *download, bytes_per_second, on_progress);
   BackupFile written(draft);
   std::optional<Backup> backup = parse(written, on_progress);
   if (!backup) throw Error("replica {} gave a snapshot that cannot be read", donor);

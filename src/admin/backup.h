@@ -32,6 +32,7 @@ struct BackupLabel {
 struct Backup {
   BackupLabel label;
   std::vector<seal::KeyId> key_ids;  // The cluster key's lineage.
+  std::optional<leases::Limits> first_limits;  // The file's. Backups have them from format 9 on.
   std::string checksum;
   std::uint64_t bytes = 0;
   std::unique_ptr<leases::LeaseMachine> state;  // Only skimmed, so it has no leases.

@@ -102,17 +102,14 @@ std::string name_of_first_state(const config::Config& config, const Backup& back
 
 leases::Limits restored_limits(const config::Config& config, const Backup& backup) {
   leases::Limits limits = backup.state->limits().in_force;
-  const std::vector in_force = config::named_limits(limits);
+  // A file's limits are read with two sets of defaults. Only both together show which keys it has.
   const std::vector earlier = config::named_limits(backup.label.limits);
   const std::vector now = config::named_limits(config.limits);
+  const std::vector earlier_if_new =
+      config::named_limits(backup.first_limits.value_or(config.first_limits));
   const std::vector if_new = config::named_limits(config.first_limits);
-  const std::vector old_default = config::named_limits({});
-  const std::vector new_default = config::named_limits(leases::kNewClusterLimits);
   for (std::size_t i = 0; i < now.size(); ++i) {
-    // The label has version 1's default for a key that the file lacked.
-    const bool was_missing = backup.state->limits().new_cluster && earlier[i] == old_default[i] &&
-                             in_force[i] == new_default[i];
-    if (was_missing || now[i] != earlier[i]) {
+    if (now[i] != earlier[i] || if_new[i] != earlier_if_new[i]) {
       config::set_limit(limits, if_new[i].name, if_new[i].text());
     }
   }
@@ -156,11 +153,11 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
   config.restored_from = name_of_first_state(config, backup);
 
   // Elsewhere the new cluster gets no record. Its raises would pass by its predecessor's, beside
-  // which the same backup may be restored again.
+  // which the same backup may be restored again. Another cluster's record would mislead `init`.
   const TtlRecord record(config);
   const bool has_record = record.longest_ttl(predecessor).has_value();
   const leases::Millis max_ttl = restored_limits(config, backup).max_ttl;
-  if (has_record) record.cover(predecessor, max_ttl);
+  has_record ? record.cover(predecessor, max_ttl) : record.erase();
 
   if (has_file) {
     record_predecessor(file, config);

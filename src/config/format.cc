@@ -44,15 +44,22 @@ std::string tables(std::string_view name, const auto& servers, auto keys_of) {
   return text;
 }
 
-// A table of the keys that differ from their defaults, or nothing if none does.
+// A table of the keys that differ from their defaults, or nothing if none does. A limit has another
+// default in a new cluster, so one that a file has set to the old default must stay too.
 std::string changes(std::string_view name, const Config& config, auto each_key) {
-  const Config defaults;
-  std::string unchanged = "\n";
-  each_key(defaults, [&](auto key, auto value, auto...) { unchanged += line(key, value); });
+  const auto lines_of = [&](const Config& one) {
+    std::vector<std::string> lines;
+    each_key(one, [&](auto key, auto value, auto...) { lines.push_back(line(key, value)); });
+    return lines;
+  };
+  const std::vector lines = lines_of(config);
+  const std::vector defaults = lines_of({});
+  const std::vector if_new = lines_of({.limits = config.first_limits});
+  const std::vector new_defaults = lines_of({.limits = leases::kNewClusterLimits});
   std::string changed;
-  each_key(config, [&](auto key, auto value, auto...) {
-    if (unchanged.find('\n' + line(key, value)) == std::string::npos) changed += line(key, value);
-  });
+  for (std::size_t i = 0; i < lines.size(); ++i) {
+    if (lines[i] != defaults[i] || if_new[i] != new_defaults[i]) changed += lines[i];
+  }
   return changed.empty() ? "" : fmt::format("\n[{}]\n{}", name, changed);
 }
 

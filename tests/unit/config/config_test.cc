@@ -50,6 +50,11 @@ TEST(Config, OnlyANewClusterGetsLargerLimitsAndOnlyWhereTheFileNamesNone) {
   EXPECT_EQ(config.first_limits, expected);
 }
 
+TEST(Config, KeepsALimitThatIsSetToItsOldDefault) {
+  const Config config = parse(kSmall + "[limits]\nmax_waiters = 200000", kFile);
+  EXPECT_EQ(parse(format(config, kFile), kFile).first_limits, config.first_limits);
+}
+
 TEST(Config, ANameIsNotResolvedAndIsWrittenBackAsItWas) {
   EXPECT_THAT(error_if("127.0.0.1:2", "gone.invalid:2"),
               AllOf(HasSubstr("was accepted"), HasSubstr("\"gone.invalid:2\"")));

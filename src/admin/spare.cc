@@ -88,6 +88,29 @@ class SpareLookout {
     return replica_at(spare().machine.address, config());
   }
 
+  // For a spare with data and no place. To every other server, a new address in its entry looks
+  // like a new spare. So only a file that lists the replica itself can move that.
+  [[nodiscard]] std::string advice_on_data() const {
+    const config::Replica& machine = spare().machine;
+    const config::Config file = config::load(file_);
+    const nopaxos::MemberList joined = remembered_members(machine);
+    std::vector<std::uint8_t> unlisted;
+    for (std::size_t place = 0; place < config().replicas.size(); ++place) {
+      const config::Replica& replica = config().replicas[place];
+      if (replica.vacant() || replica.id != joined.replicas[place].id) continue;
+      if (replica.id > file.members_version) unlisted.push_back(place);
+    }
+    if (unlisted.empty()) {
+      return fmt::format("it is not a member, and {} holds data; move that aside",
+                         machine.data.string());
+    }
+    return fmt::format(
+        "it is not a member at {}, and {} holds data. If its address has changed, KEEP THAT: run "
+        "`tidelock members --save`, correct the address of {} in that file, and copy it to every "
+        "server. If it was removed, move that aside",
+        machine.address.text(), machine.data.string(), names_of(Member::Role::kReplica, unlisted));
+  }
+
   // Calls `step` with a fresh survey. An Error there is logged, and the next look tries again.
   void look(auto step) {
     try {
@@ -153,9 +176,7 @@ bool await_membership(SpareLookout& lookout, const Binding& binding) {
     const std::optional dead = policy.observe(status, lookout.config(), net::now());
     if (status.complaint) throw Error("{}", status.complaint->explain());
     if (status.silent()) throw Error("no server answers");
-    if (holds_data(machine)) {
-      throw Error("it is not a member, and {} holds data; move that aside", machine.data.string());
-    }
+    if (holds_data(machine)) throw Error("{}", lookout.advice_on_data());
     if (status.serving_as_reported() && !status.group().learner()) delete_notes(machine);
     if (!dead) return;
     require_fit_machine(machine, binding, lookout.config());

@@ -13,6 +13,8 @@ A new cluster guessed too: [a founder](bugs/a-founder-that-started-late.md) took
 
 A backup, a disk, the configuration and `cluster.key.max-ttl-ms` can only lengthen a wait. The worst is a year, the highest `max_ttl` that any cluster accepts, so no format or logged result changed.
 
+`init` in an earlier cluster's folder obeys the same rule, and a record appears only with new keys or as the last step of a `set-limit` that succeeded. [At first neither held](bugs/records-that-were-stray-or-unread.md).
+
 At first a verified disk counted as proof too. [That was wrong](bugs/raises-that-a-recovery-still-missed.md).
 
 ## Options for the longest TTL

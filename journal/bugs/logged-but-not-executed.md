@@ -14,8 +14,7 @@
 
 **Cost.** The order and a replica's report have one more field each. A request in those entries counts even if it was refused, so `--holders-are-gone` can be needed where no such lease was granted.
 
-Those entries are still not executed, since nothing shows that they were saved, and one may crash the replicas. They are among the writes whose loss is accepted,
-so a revocation there is [a lost one](lost-revocations.md).
+This fix still left those entries unexecuted, which [lost a confirmed cordon](a-cordon-beyond-the-sync-point.md).
 
 ## `backup` hung at `halt_at_slot`
 

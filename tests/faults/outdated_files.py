@@ -1,8 +1,9 @@
 """M3, M4, D39: the log decides who the members are, whatever the file of a command or a server says."""
+import signal
 import sys
 import time
 
-from lab import heal, last_line, need, shell, verdict, within
+from lab import FOLDER, ROOT, finish, heal, last_line, need, shell, verdict, within
 from machines import monitor_says
 from separate_files import Machine, Site
 
@@ -137,5 +138,80 @@ def lost_change() -> None:
             f"wait-healthy exited {healthy}, and a change with the lost file {change.returncode} {last_line(change.stderr)}")
 
 
-{"commands": commands, "monitor": monitor, "addresses": addresses, "proxies": proxies, "removed": removed, "loss": loss,
+def running_monitor() -> None:
+    """The monitor sees a replica added, and then moved."""
+    site = Site()
+    Machine().copy_from(site.desk).spawn("monitor", "--listen", "127.0.0.1:7480")
+    need(within(20, lambda: monitor_says("/readyz/all") == 200), "the monitor is not ready")
+    site.replicas.append(site.desk.add("replica").start())
+    site.desk.must("wait-healthy")
+    site.desk.must("remove-replica", 0)
+    site.replicas[3].stop(signal.SIGTERM)
+    time.sleep(2)
+    need(within(20, lambda: monitor_says("/readyz/all") == 503), "the monitor does not miss the added replica")
+    site.replace(site.replicas[3])
+    ready = bool(within(20, lambda: monitor_says("/readyz/all") == 200))
+    verdict(ready, f"the monitor finds all ready: {ready}")
+
+
+def shorter_names() -> None:
+    """One change logs the founders' long names. The next is refused until the file has shorter ones."""
+    site = Site()
+    names = {machine.host: f"m{machine.index}" + f".{'x' * 50}" * 4 for machine in site.replicas}
+    (FOLDER / "hosts").write_text("".join(f"{host} {name}\n" for host, name in names.items()))
+    shell(f"mount --bind {FOLDER}/hosts /etc/hosts")
+
+    def rename(new_names: dict[str, str]) -> None:
+        for old, new in new_names.items():
+            site.desk.edit(f'"{old}:', f'"{new}:')
+    rename(names)
+    site.desk.add("proxy")
+    words = ("add-replica", "m3" + f".{'x' * 50}" * 4 + ":7400")
+    need(within(20, lambda: "use shorter names" in site.desk.cli(*words).stderr), "the addition was not refused")
+    rename({name: host for host, name in names.items()})
+    run = site.desk.persist(*words)
+    verdict(run.returncode == 0, f"with shorter names, add-replica exited {run.returncode} {last_line(run.stderr)}")
+
+
+def replaced_machine() -> None:
+    """D34: a replaced machine boots again with its old file. Another replica then loses its disk."""
+    site = Site()
+    old, emptied = site.replicas[2], site.replicas[0]
+    site.replace(old)
+    for step in ("wait-healthy", "handover", "wait-healthy"):
+        site.desk.must(step)
+    old.lose_power()
+    old.start()
+    for _ in range(3):
+        emptied.lose_power()
+        emptied.lose_disk()
+        emptied.start()
+        if not within(25, lambda: site.desk.cli("status").stdout.count("verified  yes") == 3):
+            verdict(False, "the emptied replica does not vote")
+        site.desk.must("wait-healthy")
+    verdict(True, "the emptied replica votes again")
+
+
+def old_client_of_a_proxy() -> None:
+    """The file lacks a proxy, which alone knows whether a change would cut off a client of 0.2.0."""
+    old = ROOT / "build-released/build/tidelock"
+    if not old.exists():
+        finish(77, "skipped: run tests/released/build tidelock")
+    site = Site()
+    late = Machine().copy_from(site.desk)
+    site.desk.add("proxy").start()
+    site.desk.must("wait-healthy")
+    hosts = ", ".join(machine.host for machine in site.sequencers)
+    shell(f"nft 'add rule inet lab input ip daddr {{ {hosts} }} udp dport 7401 drop'")
+    holder = Machine(program=old).copy_from(site.desk)
+    holder.spawn("acquire", "printer", "--hold", "--ttl", "10m")
+    need(holder.says("token="), "the old client got no lease")
+    run = need(within(20, lambda: (it := late.cli("add-replica", "127.0.2.1:7400", "--no-old-clients")).returncode != 3
+                      and "under way" not in it.stderr and it), "the cluster takes no change")
+    verdict("are connected from" in run.stderr, f"add-replica exited {run.returncode} {last_line(run.stderr)}")
+
+
+{"running-monitor": running_monitor, "shorter-names": shorter_names, "replaced-machine": replaced_machine,
+ "old-client-of-a-proxy": old_client_of_a_proxy,
+ "commands": commands, "monitor": monitor, "addresses": addresses, "proxies": proxies, "removed": removed, "loss": loss,
  "lost-change": lost_change}[sys.argv[1]]()

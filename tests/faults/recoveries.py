@@ -1,9 +1,10 @@
 """D36, D38: a recovery goes ahead, and waits out the longest TTL, wherever that was set."""
+import os
 import signal
 import subprocess
 import sys
 
-from lab import FOLDER, last_line, need, shell, verdict, within
+from lab import FOLDER, heal, last_line, need, shell, tidelock, verdict, within
 from separate_files import Machine, Site
 
 
@@ -111,5 +112,112 @@ def many_closed_ports() -> None:
     verdict(run.returncode == 0, f"restore exited {run.returncode} {last_line(run.stderr)}")
 
 
-{"many-closed-ports": many_closed_ports, "long-names": long_names, "removed-disk": removed_disk,
+def site_without_record() -> Site:
+    """As release 0.3.0 leaves one."""
+    site = Site(max_ttl="2s")
+    (site.replicas[0].folder / "cluster.longest-ttl").unlink()
+    return site
+
+
+def refused_raise() -> None:
+    """One operator's raise is refused. Another then makes it, on the same true word."""
+    site = site_without_record()
+    words = ("set-limit", "max_ttl", "1h", "--record-is-gone")
+    site.desk.must("backup", FOLDER / "backup")
+    site.replicas[2].stop(signal.SIGTERM)
+    need(within(30, lambda: "First bring back" in site.desk.cli(*words).stderr), "the raise was not refused")
+    site.replicas[2].start()
+    site.desk.must("wait-healthy")
+    Machine().copy_from(site.desk).must(*words)
+    for machine in site.servers():
+        machine.lose_power()
+    shell(f"rm {site.desk.folder}/*.key {site.desk.config}")
+    said = site.desk.must("restore", FOLDER / "backup")
+    verdict("YOU RUN" in said, last_line(said))
+
+
+def start_over(record_is_at_home: bool) -> None:
+    """New keys are made in the folder of `init`, after a raise on another machine."""
+    site = site_without_record()
+    home, words = site.replicas[0], ("set-limit", "max_ttl", "1h", "--record-is-gone")
+    site.desk.must(*words)
+    if record_is_at_home:
+        (site.desk.folder / "cluster.longest-ttl").unlink()
+        home.must(*words)
+    for machine in site.servers():
+        machine.lose_power()
+    shell(f"rm {home.folder}/*.key {home.config}")
+    run = home.cli("init")
+    (home.folder / "cluster.key.max-ttl-ms").unlink()
+    code = home.cli("init").returncode
+    why = "leases of up to 1h" if record_is_at_home else "no valid cluster.longest-ttl"
+    verdict(run.returncode == 2 and why in run.stderr and code == 0,
+            f"init exited {run.returncode} {last_line(run.stderr)}; on the operator's word, {code}")
+
+
+def last_writes() -> None:
+    """O8: the one disk that is left has logged a revocation and a cordon, but never heard that they were saved."""
+    site = Site(max_ttl="1s")
+    desk, hosts = site.desk, ", ".join(machine.host for machine in site.replicas)
+    site.restart(site.replicas[2:])  # So it follows, and its disk knows of saved writes.
+    survivor = site.replicas[2]
+
+    def write_while_cut_off() -> str:
+        """Gives nothing if a failover has kept the writes from that disk."""
+        name = f"n{os.urandom(8).hex()}"
+        desk.must("add-principal", f"of-{name[:9]}", desk.folder / name, "--read", "printer")
+        desk.must("wait-healthy")
+        shell(f"nft 'add rule inet lab input ip saddr {{ {hosts} }} ip daddr {survivor.host} drop'")
+        desk.must("revoke-principal", f"of-{name[:9]}")
+        desk.must("cordon", name)
+        if within(3, lambda: subprocess.run(["grep", "-rqa", name, survivor.data]).returncode == 0):
+            return name
+        heal()
+        return ""
+    name = need(within(40, write_while_cut_off), "that disk lacks the cordon")
+    survivor.lose_power()
+    heal()
+    keep_only(survivor, site)
+    site.accept_loss()
+    desk.must("confirm-principal", "default")
+    shown, principals = desk.must("get", name, "--json"), desk.must("principals")
+    verdict('"cordon' in shown and "of-n" not in principals, f"{shown} {principals}")
+
+
+def kept_limit() -> None:
+    """The file has a limit's old default, and `set-limit` has given it the new one."""
+    home = Machine()
+    home.must("init", "--first")
+    text = home.config.read_text() + "[limits]\nmax_leases = 3000000\n"
+    home.config.write_text(text)
+    up = home.spawn("up")
+    home.must("wait-healthy")
+    home.must("set-limit", "max_leases", 25000000)
+    home.must("backup", FOLDER / "backup")
+    up.terminate()
+    up.wait()
+    new = Machine()
+    new.config.write_text(text)
+    new.must("restore", FOLDER / "backup")
+    new.spawn("up")
+    limits = str(need(within(30, lambda: (run := new.cli("limits", "--json")).returncode == 0 and run.stdout), "no limits"))
+    verdict('"max_leases":25000000,' in limits, limits)
+
+
+def stopped_backup() -> None:
+    """N61: a backup that gets SIGTERM leaves no file."""
+    site = Site()
+    client = tidelock.Client(site.desk.config)
+    lease = client.acquire("printer", ttl=600)
+    lease.acquire_gang([os.urandom(50).hex() for _ in range(8000)])  # Their copy takes seconds.
+    backup = site.desk.spawn("backup", FOLDER / "backup", "--rate", 0.1)
+    need(within(30, lambda: list(FOLDER.glob("backup.draft*"))), "no draft")
+    backup.terminate()
+    code, left = backup.wait(), list(FOLDER.glob("backup*"))
+    verdict(code == -signal.SIGTERM and not left, f"backup exited {code}, and left {left}")
+
+
+{"refused-raise": refused_raise, "start-over": lambda: start_over(False), "start-over-beside-record": lambda: start_over(True),
+ "last-writes": last_writes, "kept-limit": kept_limit, "stopped-backup": stopped_backup,
+ "many-closed-ports": many_closed_ports, "long-names": long_names, "removed-disk": removed_disk,
  "edited-after-init": edited_after_init, "read-only": read_only}[sys.argv[1]]()

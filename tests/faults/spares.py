@@ -137,6 +137,48 @@ def dies_as_it_votes() -> None:
     verdict(code == 0, f"with two of the first three replicas running, acquire exited {code}")
 
 
-{"after-replace": after_replace, "after-zones": after_zones, "emptied": emptied, "former-machine": former_machine, "rotation": rotation,
+def site_with_a_voting_spare() -> Site:
+    site = Site(spares=1)
+    site.replicas[0].stop()
+    need(site.spares[0].says("replacement finished"), "the spare did not step in")
+    return site
+
+
+def before_zones() -> None:
+    site = site_with_a_voting_spare()
+    site.add_zones("abcbca")
+    zone = site.desk.members("replica")[3].get("zone")
+    verdict(zone == "a", f"the replica that a spare of zone a became is in zone {zone}")
+
+
+def new_address() -> None:
+    site = site_with_a_voting_spare()
+    spare, address = site.spares[0], "127.0.2.1:7400"
+    spare.stop(signal.SIGTERM)
+    site.desk.edit(spare.address, address)
+    if not spare.copy_from(site.desk).start().says("`tidelock members --save`, correct the address of replica 3"):
+        verdict(False, last_line(spare.log.read_text()))
+    site.desk.must("members", "--save")
+    site.desk.edit(spare.address, address)
+    for machine in site.servers():
+        machine.copy_from(site.desk)
+    run = site.desk.persist("replace", 3)
+    verdict(run.returncode == 0, f"after the steps that the spare advised, replace exited {run.returncode} {last_line(run.stderr)}")
+
+
+def new_address_alone() -> None:
+    """Every file has the spare's new address, and none lists the replica that it became."""
+    site = site_with_a_voting_spare()
+    del site.replicas[0]
+    site.desk.edit(site.spares[0].address, "127.0.2.1:7400")
+    for machine in site.servers():
+        machine.stop(signal.SIGTERM)
+        machine.copy_from(site.desk).start()
+    code = site.desk.cli("wait-healthy", seconds=8).returncode
+    verdict(code == 0, f"wait-healthy exited {code}")
+
+
+{"before-zones": before_zones, "new-address": new_address, "new-address-alone": new_address_alone,
+ "after-replace": after_replace, "after-zones": after_zones, "emptied": emptied, "former-machine": former_machine, "rotation": rotation,
  "silent": rotation_beside_a_silent_one, "down-for-a-rotation": down_for_a_rotation, "upgraded": upgraded, "can-roll-back": can_roll_back,
  "dies-as-it-votes": dies_as_it_votes}[sys.argv[1]]()

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
 
 #include "nopaxos/views/trust_count.h"
 
@@ -15,7 +16,15 @@ bool is_ready(const Suspicion& suspicion) {
 }  // namespace
 
 void PreVote::record(ReplicaIndex from, const Suspicion& suspicion) {
-  heard_[from] = {suspicion, context_.now(), /*since_last_view=*/true};
+  Heard& heard = heard_[from];
+  if (!heard.since_last_view) {
+    heard = {.since_last_view = true};
+  } else if (suspicion.incarnation != heard.suspicion.incarnation) {
+    heard.takes_turns = suspicion.incarnation == heard.displaced.incarnation;
+    heard.displaced = heard.suspicion;
+  }
+  heard.suspicion = suspicion;
+  heard.at = context_.now();
 }
 
 std::optional<ViewNumber> PreVote::advance(const Suspicion& own, Duration delay) {
@@ -84,8 +93,15 @@ bool PreVote::has_heard_a_quorum(Trust own) const {
   count(context_.self, own, context_.incarnation);
   context_.for_each_peer([&](ReplicaIndex peer) {
     const Heard& heard = heard_[peer];
-    count(peer, heard.since_last_view ? heard.suspicion.trust : Trust::kLost,
-          heard.suspicion.incarnation);
+    // A replaced machine speaks for its old place too, and must not drown out its successor.
+    const auto worth = [&](const Suspicion& word) {
+      return std::tuple(word.trust != Trust::kLost, word.trust == Trust::kVerified,
+                        context_.trusted_disk(peer).incarnation == word.incarnation);
+    };
+    const Suspicion& word = heard.takes_turns
+                                ? std::ranges::max(heard.suspicion, heard.displaced, {}, worth)
+                                : heard.suspicion;
+    count(peer, heard.since_last_view ? word.trust : Trust::kLost, word.incarnation);
   });
   return tally.is_quorum(group);
 }

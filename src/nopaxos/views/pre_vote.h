@@ -35,6 +35,8 @@ class PreVote {
     Suspicion suspicion;
     Instant at;
     bool since_last_view = false;
+    Suspicion displaced;       // The last word of the process that spoke before this one.
+    bool takes_turns = false;  // This one spoke before that too, so both run.
   };
 
   [[nodiscard]] const Suspicion* recent(ReplicaIndex peer) const;

@@ -57,7 +57,8 @@ class Holders(Running):
     def test_a_script_that_reads_only_the_first_line_keeps_its_lease(self):
         ways = ['read -r line < <(exec %s)', 'read -r line < <(timeout 1h %s; true)',
                 'line=$(head -1 < <(%s))', 'line=$(read -r first < <(%s); echo "$first")',
-                'line=$(sed 1q <(%s))', 'mkfifo out; %s >out & line=$(head -1 out)']
+                'line=$(sed 1q <(%s))', 'mkfifo out; %s >out & line=$(head -1 out)',
+                'line=$(head -1 < <(%s | head -1))', 'line=$(sed 1q <(%s | head -1))', 'line=$(head -1 < <(%s &))']
         verbs = itertools.cycle(["acquire {} --hold", "campaign {}", "acquire-all {0} {0}/more --hold"])
         names = [f"job/{index}" for index in range(len(ways))]
         for way, verb, name in zip(ways, verbs, names):
@@ -71,11 +72,54 @@ class Holders(Running):
         time.sleep(8)
         self.assertEqual([name for name in names if self.remaining_ms(name) > 0], names)
 
-    @unittest.expectedFailure
+    def holders_end_only_with(self, program, *names):
+        log = self.folder / "bash.log"
+        time.sleep(1)
+        self.assertNotIn("left to expire", log.read_text())
+        os.kill(program, signal.SIGKILL)
+        eventually(lambda: log.read_text().count("left to expire") == len(names))
+
     def test_a_holder_ends_with_its_script_though_its_parent_exited_at_once(self):
+        script = self.script('for name in one two; do read -r line < <(parent=$BASHPID;'
+                             ' (while [ -e /proc/$parent/cwd ]; do sleep 0.1; done;'
+                             ' exec "$0" campaign $name --ttl 10m --timeout 60s) &); done; echo "$line"; read')
+        self.assertIn(b"token=", script.stdout.readline())
+        self.holders_end_only_with(script.pid, "one", "two")
+
+    def first_line_reader(self, prelude="", argument=""):
+        """Returns the id of a Python program that has started a holder, read its grant and closed the pipe."""
+        (self.folder / "reader.py").write_text(f"""import os, subprocess, sys, time
+{prelude}
+holder = subprocess.Popen([sys.argv[1], "campaign", "job", "--ttl", "10m", "--timeout", "60s"], stdout=subprocess.PIPE)
+assert b"token=" in holder.stdout.readline()
+holder.stdout.close()
+print(os.getpid(), flush=True)
+sys.stdin.read()
+holder.kill()""")
+        return int(self.script(f'python3 reader.py "$0" {argument}; read').stdout.readline())
+
+    def test_a_holder_ends_with_a_daemon(self):
+        daemonize = "first = os.getpid()\nif os.fork(): os._exit(0)\nos.setsid()\nwhile os.getppid() == first: time.sleep(0.01)"
+        self.holders_end_only_with(self.first_line_reader(prelude=daemonize), "job")
+
+    def test_a_holder_ends_with_a_program_that_names_an_open_file(self):
+        self.holders_end_only_with(self.first_line_reader(argument="--log=/dev/fd/2"), "job")
+
+    @unittest.skipUnless(os.getuid() == 0, "only root can change its user")
+    def test_a_holder_under_another_user_ends_with_its_script(self):
+        words = "--ttl 10m --timeout 60s"
+        script = self.script(f"""set -e; cp "$0" copy; chmod a+rx . copy tidelock.toml; chown nobody client.key
+            read -r line < <(/sbin/runuser -u nobody -- ./copy campaign one {words})
+            read -r line < <(su nobody -s /bin/sh -c "./copy campaign two {words}")
+            line=$(head -1 < <(/sbin/runuser -u nobody -- ./copy campaign three {words})); echo "$line"; read""")
+        self.assertIn(b"token=", script.stdout.readline())
+        self.holders_end_only_with(script.pid, "one", "two", "three")
+
+    @unittest.expectedFailure
+    def test_a_holder_in_its_own_pid_namespace_ends_with_its_script(self):
         """A known issue."""
-        script = self.script('read -r line < <(parent=$BASHPID; (while [ -e /proc/$parent/cwd ]; do sleep 0.1; done;'
-                             ' exec "$0" campaign job --ttl 10m --timeout 60s) &); echo "$line"; read')
+        script = self.script('read -r line < <(unshare --pid --fork --mount-proc "$0" campaign job --ttl 10m --timeout 60s);'
+                             ' echo "$line"; read')
         self.assertIn(b"token=", script.stdout.readline())
         script.kill()
         time.sleep(3)

@@ -75,14 +75,25 @@ final class Call {
 
   /** For a request with no idempotency key, where an answer speaks for its own attempt alone. */
   <T> T retry(Gateway.Attempt<T> attempt) throws TidelockException, InterruptedException {
-    return retryUntil(endOfStep(), () -> {
-      try {
-        return attempt.run();
-      } catch (TidelockException failure) {
-        note(failure);
-        throw exit(failure);
-      }
-    });
+    try {
+      return retryUntil(endOfStep(), () -> {
+        try {
+          return attempt.run();
+        } catch (TidelockException failure) {
+          note(failure);
+          throw failure;
+        }
+      });
+    } catch (TidelockException failure) {
+      throw exit(failure);
+    }
+  }
+
+  /** For a request with no idempotency key. A copy of it may run though the first is refused. */
+  void noteCopy() {
+    if (effect == Effect.NONE) {
+      effect = Effect.MAYBE;
+    }
   }
 
   /**
@@ -94,16 +105,11 @@ final class Call {
   <T> T writeOnce(String path, Map<String, ?> body, Class<T> type)
       throws TidelockException, InterruptedException {
     Deadline end = endOfStep();
-    Duration timeout =
-        gateway.attemptTimeout.plus(wait.compareTo(gateway.retryFor) < 0 ? wait : gateway.retryFor);
     Map<String, Object> fields = new HashMap<>(body);
     while (true) {
       String key = keyFor(new Unclaimed.Request(path, Map.copyOf(body)));
       try {
-        T answer = retryUntil(end,
-            ()
-                -> gateway.send(
-                    gateway.post(path, fields).header("Idempotency-Key", key), timeout, type));
+        T answer = retryUntil(end, () -> send(path, fields, key, type));
         effect = Effect.DONE;
         return answer;
       } catch (TidelockException failure) {
@@ -126,6 +132,19 @@ final class Call {
       Thread.sleep(MAX_BACKOFF_MS);
       fields.replace("wait_ms", waitLeftMs());
     }
+  }
+
+  private <T> T send(String path, Map<String, ?> fields, String key, Class<T> type)
+      throws TidelockException, InterruptedException {
+    var request = gateway.post(path, fields).header("Idempotency-Key", key);
+    if (Gateway.URGENT.contains(path)) {
+      return gateway.sendUrgent(request, Duration.ZERO, () -> attempts++, type);
+    }
+    if (wait.isZero()) {
+      return gateway.send(request, gateway.attemptTimeout, type);
+    }
+    Duration inLine = wait.compareTo(gateway.retryFor) < 0 ? wait : gateway.retryFor;
+    return gateway.sendWait(request, gateway.attemptTimeout.plus(inLine), type);
   }
 
   private String keyFor(Unclaimed.Request request) {
@@ -156,14 +175,14 @@ final class Call {
       throws TidelockException, InterruptedException {
     attempts = 0;
     for (long backoff = 10;; backoff = Math.min(2 * backoff, MAX_BACKOFF_MS)) {
-      String bearer = gateway.key.text();
       try {
         attempts++;
         return attempt.run();
       } catch (TidelockException failure) {
         boolean mayPass = failure.is("unavailable")
             || failure.is("unauthenticated")
-                && gateway.key.replaces(bearer, Deadline.now().plus(gateway.attemptTimeout));
+                && gateway.key.replaces(
+                    failure.bearer, Deadline.now().plus(gateway.attemptTimeout));
         if (!mayPass || end.left().isNegative()) {
           throw failure;
         }

@@ -13,7 +13,11 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -25,6 +29,10 @@ final class Gateway {
                                .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
                                .create();
 
+  /** A lease or a ticket runs out while one of these is delayed. */
+  static final Set<String> URGENT =
+      Set.of("renew", "release", "transfer", "redeem", "hand-off", "adopt");
+
   interface Attempt<T> {
     T run() throws TidelockException, InterruptedException;
   }
@@ -32,7 +40,9 @@ final class Gateway {
   private record Failure(String code, String outcome, String error) {}
 
   final CurrentKey key;
-  final Transport transport;
+  /** Urgent requests share no thread and no connection with the rest, however many those are. */
+  final Transport urgent;
+  final Transport ordinary;
   final Duration retryFor;
   /** Half of the time to retry, so that a second gateway is tried if the first one hangs. */
   final Duration attemptTimeout;
@@ -46,7 +56,9 @@ final class Gateway {
     this.retryFor = retryFor;
     this.attemptTimeout = retryFor.dividedBy(2);
     this.key = new CurrentKey(keyFile);
-    this.transport = new Transport(http, URI.create(base).resolve("../healthz"));
+    HostName host = HostName.of(url, http);
+    this.urgent = new Transport(http, URI.create(base), host);
+    this.ordinary = new Transport(http, URI.create(base), host);
   }
 
   static String escape(String parameter) {
@@ -69,14 +81,68 @@ final class Gateway {
   }
 
   Transport.Exchange<String> begin(HttpRequest.Builder request) {
-    return transport.begin(request.build(), HttpResponse.BodyHandlers.ofString());
+    HttpRequest built = request.build();
+    boolean isUrgent = URGENT.contains(built.uri().toString().substring(base.length()));
+    return (isUrgent ? urgent : ordinary).begin(built, HttpResponse.BodyHandlers.ofString());
   }
 
   /** The timeout covers everything from looking up the host to the answer's last byte. */
   <T> T send(HttpRequest.Builder request, Duration timeout, Class<T> type)
       throws TidelockException, InterruptedException {
-    Transport.Exchange<String> exchange = begin(request);
+    return await(begin(request), timeout, type);
+  }
+
+  <T> T sendWait(HttpRequest.Builder request, Duration timeout, Class<T> type)
+      throws TidelockException, InterruptedException {
+    return await(
+        ordinary.beginWait(request.build(), HttpResponse.BodyHandlers.ofString()), timeout, type);
+  }
+
+  /**
+   * An urgent request may have far less time than an attempt takes, so it does not stake that on
+   * one connection. After a silence of at least `patience` a copy goes on a new one, and then at
+   * doubling intervals. The first request stays open, in case the service is only slow. Only its
+   * answer can be a failure.
+   */
+  <T> T sendUrgent(HttpRequest.Builder request, Duration patience, Runnable onCopy, Class<T> type)
+      throws TidelockException, InterruptedException {
+    Transport.Exchange<String> first = begin(request);
+    List<Transport.Exchange<String>> sent = new ArrayList<>(List.of(first));
+    CompletableFuture<Transport.Answer<String>> answer = first.answer.copy();
+    try {
+      first.turn.await(attemptTimeout.toNanos(), TimeUnit.NANOSECONDS);
+      Deadline end = Deadline.now().plus(attemptTimeout);
+      for (long gap = Math.max(patience.toNanos(), urgent.patience().toNanos());; gap *= 2) {
+        try {
+          return decode(first.request,
+              answer.get(Math.min(gap, end.nanosLeft()), TimeUnit.NANOSECONDS), type);
+        } catch (TimeoutException silence) {
+          sent.get(sent.size() - 1).reportSilence();
+        }
+        if (end.nanosLeft() <= 0) {
+          throw unavailable(first.request, "timed out after " + attemptTimeout.toMillis() + " ms");
+        }
+        onCopy.run();
+        Transport.Exchange<String> copy = begin(request);
+        sent.add(copy);
+        copy.answer.thenAccept(whole -> {
+          if (whole.status() / 100 == 2) {
+            answer.complete(whole);
+          }
+        });
+      }
+    } catch (ExecutionException broken) {
+      throw unavailable(first.request, broken.getCause().toString());
+    } finally {
+      sent.forEach(Transport.Exchange::close);
+    }
+  }
+
+  private <T> T await(Transport.Exchange<String> exchange, Duration timeout, Class<T> type)
+      throws TidelockException, InterruptedException {
     try (exchange) {
+      // Otherwise each request in a long queue would begin just in time to be cut off.
+      exchange.turn.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
       return decode(
           exchange.request, exchange.answer.get(timeout.toNanos(), TimeUnit.NANOSECONDS), type);
     } catch (ExecutionException broken) {
@@ -112,8 +178,9 @@ final class Gateway {
       return unavailable(
           request, body.strip()); // A load balancer's page says nothing of the outcome.
     }
-    return new TidelockException(
-        failure.code(), !failure.outcome().equals("not_executed"), failure.error());
+    return new TidelockException(failure.code(), !failure.outcome().equals("not_executed"),
+        failure.error(),
+        request.headers().firstValue("Authorization").orElseThrow().substring("Bearer ".length()));
   }
 
   TidelockException unavailable(HttpRequest request, String why) {

@@ -1,9 +1,10 @@
 package tidelock;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A lease. Do its work only while {@link #safe}, and pass its {@link #token} to what it protects.
@@ -22,7 +23,9 @@ public final class Lease implements AutoCloseable {
   private final Duration ttl;
   private final Doubt doubt;
   private final Renewals renewals;
-  private final AtomicReference<String> givenUpBy = new AtomicReference<>();
+  /** The calls that gave it up, or may have. They are all of one way. */
+  private final List<String> givenUpBy = new ArrayList<>();
+  private volatile boolean hasNoSuccessor; // It was revoked before it could be passed on.
   private volatile boolean ended;
   private volatile Deadline safeUntil;
 
@@ -88,12 +91,21 @@ public final class Lease implements AutoCloseable {
    */
   public void handOff() throws TidelockException, InterruptedException {
     giveUp("hand-off");
-    write("hand-off", handle);
+    try {
+      write("hand-off", handle);
+    } catch (TidelockException failure) {
+      hasNoSuccessor = failure.is("revoked");
+      if (!failure.outcomeUnknown()) {
+        withdraw("hand-off");
+      }
+      throw failure;
+    }
   }
 
   /**
-   * Gives it up. It is unsafe from now on, even if this fails. After {@link #handOff} or {@link
-   * #transfer} the lease is a successor's, so this does nothing.
+   * Gives it up. It is unsafe from now on, even if this fails. This does nothing if the lease may
+   * be a successor's: during or after a {@link #handOff} that was not refused, or a {@link
+   * #transfer} that did not fail.
    */
   public void release() throws TidelockException, InterruptedException {
     if (!tryToGiveUp("release")) {
@@ -119,6 +131,10 @@ public final class Lease implements AutoCloseable {
       String ticket = call.writeOnce("transfer", handle, Transferred.class).ticket();
       call.settle();
       return ticket;
+    } catch (TidelockException | InterruptedException failure) {
+      hasNoSuccessor = failure instanceof TidelockException refusal && refusal.is("revoked");
+      withdraw("transfer"); // If it ran, the handle can release nothing.
+      throw failure;
     } finally {
       call.leaveUnsettled();
     }
@@ -129,7 +145,7 @@ public final class Lease implements AutoCloseable {
   public void close() {
     boolean interrupted = Thread.interrupted(); // The usual way to stop work that is in doubt.
     try {
-      if (!ended) {
+      if (!ended || hasNoSuccessor) {
         release();
       }
     } catch (TidelockException failure) {
@@ -197,15 +213,27 @@ public final class Lease implements AutoCloseable {
    * A lease is given up in one way, which may be tried again. A second way would undo the first.
    */
   private boolean tryToGiveUp(String way) {
-    givenUpBy.compareAndSet(null, way); // Before the doubt, whose callback may well release.
+    synchronized (givenUpBy) { // Before the doubt, whose callback may well release.
+      if (!givenUpBy.isEmpty() && !givenUpBy.contains(way)) {
+        ended = true;
+        return false;
+      }
+      givenUpBy.add(way);
+    }
     end();
-    return givenUpBy.get().equals(way);
+    return true;
+  }
+
+  private void withdraw(String way) {
+    synchronized (givenUpBy) {
+      givenUpBy.remove(way);
+    }
   }
 
   private void giveUp(String way) throws TidelockException {
     if (!tryToGiveUp(way)) {
       throw new TidelockException(
-          "invalid", false, "nothing was done: the lease was given up by a " + givenUpBy.get());
+          "invalid", false, "nothing was done: the lease was given up in another way");
     }
   }
 

@@ -36,7 +36,7 @@ final class Renewals {
     if (!stopped) {
       long gap = ttl.toNanos() / TICKS_PER_TTL;
       ticks =
-          gateway.transport.loop.scheduleWithFixedDelay(this::tick, gap, gap, TimeUnit.NANOSECONDS);
+          gateway.urgent.loop.scheduleWithFixedDelay(this::tick, gap, gap, TimeUnit.NANOSECONDS);
     }
   }
 
@@ -52,7 +52,8 @@ final class Renewals {
       Deadline sent = Deadline.now();
       try {
         onRenewed(sent,
-            gateway.send(gateway.post("renew", handle), gateway.attemptTimeout, Renewal.class));
+            gateway.sendUrgent(
+                gateway.post("renew", handle), ttl.dividedBy(8), call::noteCopy, Renewal.class));
         return null;
       } catch (TidelockException failure) {
         lease.onRenewalFailed(failure);
@@ -64,7 +65,7 @@ final class Renewals {
   private void tick() {
     try {
       if (isDue()) {
-        gateway.transport.inTurn(sendIfDue);
+        gateway.urgent.inTurn(sendIfDue);
       }
     } catch (RuntimeException | OutOfMemoryError passing) {
       // The next tick tries again. There would be none if this one threw.
@@ -95,7 +96,7 @@ final class Renewals {
       latest.reportSilence();
     }
     Transport.Exchange<String> exchange =
-        gateway.transport.beginRenewal(gateway.post("renew", handle).build());
+        gateway.urgent.beginRenewal(gateway.post("renew", handle).build());
     latest = exchange;
     // One open renewal waits for as long as a slow answer is of use. The rest free their sockets.
     if (patient == null || patient.answer.isDone()) {

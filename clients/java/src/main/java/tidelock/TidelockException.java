@@ -6,9 +6,16 @@ public final class TidelockException extends Exception {
 
   private final String code;
   private final boolean outcomeUnknown;
+  /** The key of the request that a gateway refused. Null in what a program is thrown. */
+  final transient String bearer;
 
   TidelockException(String code, boolean outcomeUnknown, String message) {
+    this(code, outcomeUnknown, message, null);
+  }
+
+  TidelockException(String code, boolean outcomeUnknown, String message, String bearer) {
     super(message);
+    this.bearer = bearer;
     this.code = code;
     this.outcomeUnknown = outcomeUnknown;
   }

@@ -1,6 +1,7 @@
 package tidelock;
 
 import java.lang.ref.Cleaner;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -10,80 +11,99 @@ import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpResponse.ResponseInfo;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
-/** A client's connections, and the one thread that serves them however many requests are open. */
+/** A pool of connections, and the one thread that serves them however many requests are open. */
 final class Transport {
   private static final Cleaner CLEANER = Cleaner.create();
   private static final int RENEWALS_PER_ANSWER = 64;
   private static final int RENEWALS_PER_SILENCE = 8;
   private static final long SILENCE_MS = 250;
+  private static final long SLOW_LOOKUP_MS = 50;
 
   record Answer<T>(int status, T body) {}
 
   /** Runs the HTTP client's work and the renewals, in order, and never the program's callbacks. */
-  final ScheduledThreadPoolExecutor loop = new ScheduledThreadPoolExecutor(1, work -> {
-    Thread thread = new Thread(work, "tidelock-client");
-    thread.setDaemon(true);
-    return thread;
-  });
+  final ScheduledThreadPoolExecutor loop = startThread("tidelock-client", this);
 
-  private final HttpClient http;
+  private final HttpClient.Builder settings;
+  private final HostName host; // Null if this client looks no name up.
   private final HttpRequest harmless;
   private final AtomicInteger mostIdleConnections = new AtomicInteger();
-  // Only the loop uses these five.
-  private final Set<Runnable> turns = new LinkedHashSet<>();
-  private boolean turnIsScheduled;
+  private volatile HttpClient http;
+  private volatile Thread selector; // Null if this JDK names it otherwise.
+  private volatile long latestAnswerNanos; // How long the latest answer took.
+  // Only the loop uses these six.
   private int allowance = RENEWALS_PER_ANSWER; // How many more renewals may begin unanswered.
+  private final Turns renewals = new Turns(loop, () -> allowance > 0);
+  private final Turns calls = new Turns(loop, () -> true);
+  private final Turns waits = new Turns(loop, () -> true);
   private Future<?> endOfSilence; // Null unless the allowance is used up.
   private long drops; // How often the idle connections were dropped.
 
-  Transport(HttpClient.Builder settings, URI health) {
-    CLEANER.register(this, loop::shutdown);
-    loop.setRemoveOnCancelPolicy(true);
-    loop.prestartCoreThread();
-    http = settings.version(HttpClient.Version.HTTP_1_1).executor(loop).build();
-    harmless = HttpRequest.newBuilder(health).build();
+  /** `base` ends with /v1/. */
+  Transport(HttpClient.Builder settings, URI base, HostName host) {
+    this.settings = settings;
+    this.host = host;
+    harmless = HttpRequest.newBuilder(base.resolve("get?name=x")).build(); // It has no key.
+    buildClient();
   }
 
-  <T> Exchange<T> begin(HttpRequest request, BodyHandler<T> reader) {
-    Exchange<T> exchange = new Exchange<>(request, reader);
-    loop.execute(exchange::send);
-    return exchange;
+  /** The thread ends once its owner has been collected. */
+  static ScheduledThreadPoolExecutor startThread(String name, Object owner) {
+    ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1, work -> {
+      Thread thread = new Thread(work, name);
+      thread.setDaemon(true);
+      return thread;
+    });
+    CLEANER.register(owner, executor::shutdown);
+    executor.setRemoveOnCancelPolicy(true);
+    executor.prestartCoreThread();
+    return executor;
   }
 
   /**
-   * Queues work that begins a request, unless it is queued already. The loop takes one such piece
-   * in each pass over its other work. Otherwise thousands of TLS handshakes could begin together,
-   * and all time out half done. Only the loop may call this.
+   * An OutOfMemoryError can end an HttpClient's own thread. That client then ignores all requests,
+   * and nothing but the thread shows it.
    */
+  private void buildClient() {
+    synchronized (settings) {
+      settings.version(HttpClient.Version.HTTP_1_1);
+      http = host == null ? settings.executor(loop).build() : host.build(settings, loop);
+    }
+    String name = http.toString().replaceFirst(".*\\((\\d+)\\)", "HttpClient-$1-SelectorManager");
+    Thread[] threads = new Thread[2 * Thread.activeCount() + 64];
+    selector = Arrays.stream(threads, 0, Thread.enumerate(threads))
+                   .filter(thread -> thread.getName().equals(name))
+                   .findAny()
+                   .orElse(null);
+  }
+
+  <T> Exchange<T> begin(HttpRequest request, BodyHandler<T> reader) {
+    return new Exchange<>(request, reader).sendIn(calls);
+  }
+
+  /** Waits in line have a queue of their own, so a crowd of them delays no brief call. */
+  <T> Exchange<T> beginWait(HttpRequest request, BodyHandler<T> reader) {
+    return new Exchange<>(request, reader).sendIn(waits);
+  }
+
+  /** How long a request that does not wait can be unanswered before its connection is suspect. */
+  Duration patience() {
+    return Duration.ofMillis(SILENCE_MS).plusNanos(2 * latestAnswerNanos);
+  }
+
+  /** Queues work that may begin a renewal. Only the loop may call this. */
   void inTurn(Runnable work) {
-    turns.add(work);
-    scheduleTurn();
-  }
-
-  private void scheduleTurn() {
-    if (!turnIsScheduled && !turns.isEmpty() && allowance > 0) {
-      loop.execute(this::takeTurn);
-      turnIsScheduled = true;
-    }
-  }
-
-  private void takeTurn() {
-    turnIsScheduled = false;
-    Runnable work = turns.iterator().next();
-    turns.remove(work);
-    try {
-      work.run();
-    } finally {
-      scheduleTurn();
-    }
+    renewals.add(work);
   }
 
   /**
@@ -91,7 +111,8 @@ final class Transport {
    * resumed after a pause would leave the loop with a TLS handshake for every lease.
    */
   Exchange<String> beginRenewal(HttpRequest request) {
-    Exchange<String> exchange = begin(request, BodyHandlers.ofString());
+    Exchange<String> exchange = new Exchange<>(request, BodyHandlers.ofString());
+    loop.execute(exchange::send);
     exchange.answer.thenRunAsync(() -> allow(RENEWALS_PER_ANSWER), loop);
     if (allowance == 1) {
       endOfSilence = loop.schedule(() -> {
@@ -103,13 +124,13 @@ final class Transport {
     return exchange;
   }
 
-  private void allow(int renewals) {
-    allowance = renewals;
+  private void allow(int count) {
+    allowance = count;
     if (endOfSilence != null) {
       endOfSilence.cancel(false);
       endOfSilence = null;
     }
-    scheduleTurn();
+    renewals.resume();
   }
 
   /**
@@ -119,9 +140,61 @@ final class Transport {
   private void dropIdleConnections() {
     drops++;
     for (int left = mostIdleConnections.getAndSet(0); left > 0; left--) {
-      Future<?> taker = http.sendAsync(harmless, BodyHandlers.discarding());
-      loop.execute(() -> taker.cancel(true));
+      dispatch(harmless, BodyHandlers.discarding())
+          .thenAcceptAsync(taker -> taker.response().cancel(true), loop);
     }
+  }
+
+  /** `resolved` is null unless the request went by the host's name, which had that address. */
+  private record Sent(CompletableFuture<?> response, InetAddress resolved) {}
+
+  private <T> CompletableFuture<Sent> dispatch(HttpRequest request, BodyHandler<T> reader) {
+    if (selector != null && !selector.isAlive()) {
+      buildClient();
+    }
+    if (host == null) {
+      return CompletableFuture.completedFuture(new Sent(http.sendAsync(request, reader), null));
+    }
+    CompletableFuture<Sent> sent = new CompletableFuture<>();
+    AtomicBoolean hasBegun = new AtomicBoolean();
+    Consumer<InetAddress> send = resolved -> {
+      InetAddress last = host.lastAddress;
+      if (!sent.isDone() && !hasBegun.getAndSet(true)) {
+        var response = http.sendAsync(
+            resolved == null && last != null ? HostName.to(last, request) : request, reader);
+        if (!sent.complete(new Sent(response, resolved))) {
+          loop.execute(() -> response.cancel(true));
+        }
+      }
+    };
+    Future<?> lookup = host.lookUp(send);
+    sent.whenComplete((result, failure) -> lookup.cancel(false));
+    if (host.lastAddress != null) {
+      Future<?> timer =
+          loop.schedule(() -> send.accept(null), SLOW_LOOKUP_MS, TimeUnit.MILLISECONDS);
+      sent.whenComplete((result, failure) -> timer.cancel(false));
+    }
+    return sent;
+  }
+
+  /**
+   * A request to an address has that as its Host header, by which a load balancer may pass it to
+   * another service. So no key goes to an address before a request without one has met a gateway.
+   */
+  private void remember(InetAddress address) {
+    if (address == null || address.equals(host.lastAddress) || address.equals(host.candidate)) {
+      return;
+    }
+    host.candidate = address;
+    Exchange<String> probe = begin(HostName.to(address, harmless), BodyHandlers.ofString());
+    probe.closeAfter(Duration.ofSeconds(5));
+    probe.answer.whenComplete((answer, failure) -> {
+      if (failure != null) {
+        loop.schedule(() -> host.candidate = null, 1, TimeUnit.SECONDS);
+      } else if (answer.status() == 401 && answer.body().contains("\"not_executed\"")) {
+        host.lastAddress = address;
+      }
+    });
   }
 
   /** One request and its whole answer. Whoever begins an exchange must close it by a deadline. */
@@ -129,9 +202,10 @@ final class Transport {
     final HttpRequest request;
     final Deadline began = Deadline.now();
     final CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
+    final CountDownLatch turn = new CountDownLatch(1);
     private final BodyHandler<T> reader;
     // Only the loop uses these two.
-    private CompletableFuture<?> sending;
+    private CompletableFuture<Sent> sending;
     private long dropsWhenSent;
 
     private Exchange(HttpRequest request, BodyHandler<T> reader) {
@@ -162,30 +236,41 @@ final class Transport {
       if (!answer.isDone() && answer.cancel(false)) {
         loop.execute(() -> {
           if (sending != null) {
-            sending.cancel(true);
+            sending.cancel(false);
+            sending.thenAccept(sent -> sent.response().cancel(true));
           }
         });
       }
     }
 
+    private Exchange<T> sendIn(Turns turns) {
+      loop.execute(() -> turns.add(this::send));
+      return this;
+    }
+
     private void send() {
+      turn.countDown();
       if (answer.isDone()) {
         return;
       }
       dropsWhenSent = drops;
       mostIdleConnections.updateAndGet(idle -> Math.max(idle - 1, 0));
-      sending = http.sendAsync(request, this::read);
-      sending.whenComplete((response, failure) -> {
+      sending = dispatch(request, this::read);
+      sending.thenCompose(Sent::response).whenComplete((response, failure) -> {
         if (failure != null) {
           loop.execute(() -> answer.completeExceptionally(failure));
         }
       });
+      if (host != null && request.uri().getHost().equals(harmless.uri().getHost())) {
+        sending.thenAcceptBoth(answer, (sent, whole) -> remember(sent.resolved()));
+      }
     }
 
     /** The future of sendAsync completes in the common pool, which the program's work can fill. */
     private BodySubscriber<T> read(ResponseInfo head) {
       return BodySubscribers.mapping(reader.apply(head), body -> {
         mostIdleConnections.incrementAndGet();
+        latestAnswerNanos = System.nanoTime() - began.nanos();
         answer.complete(new Answer<>(head.statusCode(), body));
         return body;
       });

@@ -77,7 +77,7 @@ public final class Watch implements AutoCloseable {
     Stream(HttpRequest request) {
       this.request = request;
       exchange =
-          gateway.transport.begin(request, HttpResponse.BodyHandlers.fromLineSubscriber(this));
+          gateway.ordinary.begin(request, HttpResponse.BodyHandlers.fromLineSubscriber(this));
       exchange.answer.whenComplete((answer, failure) -> onComplete());
     }
 

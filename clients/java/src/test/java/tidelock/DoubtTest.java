@@ -5,7 +5,6 @@ import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertFalse;
 import static org.junit.Assert.assertThrows;
 import static org.junit.Assert.assertTrue;
-import static org.junit.Assume.assumeNoException;
 import static tidelock.ClientTest.KEY;
 import static tidelock.ClientTest.LONG;
 import static tidelock.ClientTest.URL;
@@ -47,14 +46,9 @@ public final class DoubtTest {
     runStarved("memory", "-Xss1m");
   }
 
-  /** A known issue, which counts as skipped while it is there. */
   @Test
   public void aClientWorksAgainAfterAFullHeap() throws Exception {
-    try {
-      runStarved("memory for a while", "-Xss1m");
-    } catch (AssertionError known) {
-      assumeNoException(known);
-    }
+    runStarved("memory for a while", "-Xss1m");
   }
 
   private static long libraryThreads() {

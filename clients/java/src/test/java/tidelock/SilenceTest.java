@@ -50,7 +50,7 @@ public final class SilenceTest {
     wire.silenceOpenConnections();
   }
 
-  private static void awaitRenewalWhileSafe(Lease lease) throws InterruptedException {
+  static void awaitRenewalWhileSafe(Lease lease) throws InterruptedException {
     for (Duration before = lease.safeFor();; Thread.sleep(10)) {
       Duration now = lease.safeFor();
       assertFalse("the lease lapsed", now.isZero());
@@ -101,8 +101,24 @@ public final class SilenceTest {
   }
 
   @Test
+  public void aHandOffATransferAndAnAdoptionGetPastDeadConnections() throws Exception {
+    Client patient = new Client(wire.url(), KEY, HttpClient.newBuilder(), Duration.ofSeconds(20));
+    Terms terms = Terms.ofTtl(Duration.ofSeconds(8));
+    Lease first = patient.acquire("silence/passed", terms);
+    first.renew();
+    wire.silenceOpenConnections();
+    first.handOff();
+    wire.silenceOpenConnections();
+    Lease second = patient.adopt(first.handle());
+    wire.silenceOpenConnections();
+    String ticket = second.transfer();
+    wire.silenceOpenConnections();
+    patient.redeem(ticket, terms).release();
+  }
+
+  @Test
   public void renewalsBeginNoFasterThanTheirConnectionsAreServed() throws Exception {
-    Transport transport = new Transport(HttpClient.newBuilder(), URL);
+    Transport transport = new Transport(HttpClient.newBuilder(), URL.resolve("/v1/"), null);
     AtomicInteger unserved = new AtomicInteger();
     AtomicInteger most = new AtomicInteger();
     CountDownLatch served = new CountDownLatch(100);
@@ -122,7 +138,7 @@ public final class SilenceTest {
   @Test
   public void fewRenewalsBeginWhileNoneIsAnswered() throws Exception {
     wire.renewalsToSilence.set(Integer.MAX_VALUE);
-    Transport transport = new Transport(HttpClient.newBuilder(), wire.url());
+    Transport transport = new Transport(HttpClient.newBuilder(), wire.url().resolve("/v1/"), null);
     HttpRequest renewal = HttpRequest.newBuilder(wire.url().resolve("/v1/renew"))
                               .POST(HttpRequest.BodyPublishers.noBody())
                               .build();

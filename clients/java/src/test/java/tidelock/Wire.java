@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Relays TCP to a gateway. A connection that it silences stays open, and passes nothing on. */
 final class Wire implements AutoCloseable {
   final AtomicInteger renewalsToSilence = new AtomicInteger();
+  volatile boolean losesTransfers;
   /** Each of these answers stops one byte short of its end. */
   final AtomicInteger answersToStall = new AtomicInteger();
   /** The connections that are silent, and that the client has not closed. */
@@ -61,7 +62,7 @@ final class Wire implements AutoCloseable {
       byte[] bytes = new byte[1 << 16];
       for (int size; (size = in.read(bytes)) > 0;) {
         String text = new String(bytes, 0, size, ISO_8859_1);
-        if (silent.contains(near)
+        if (silent.contains(near) || text.startsWith("POST /v1/transfer") && losesTransfers
             || text.startsWith("POST /v1/renew") && spend(renewalsToSilence)) {
           silent.add(near);
           continue;

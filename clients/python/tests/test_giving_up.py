@@ -62,6 +62,31 @@ def test_no_later_call_undoes_a_hand_off(way: str) -> None:
         assert client.adopt(lease.handle).token == lease.token
 
 
+def test_a_block_releases_a_lease_that_was_revoked_before_its_hand_off() -> None:
+    name = "python/giving-up/revoked-in-a-block"
+    with Client(patient()) as client:
+        with client.acquire(name, ttl=LONG) as lease:
+            client.revoke(name)
+            with pytest.raises(errors.RevokedError):
+                lease.hand_off()
+        assert client.get(name).holder_count == 0
+
+
+def test_an_asyncio_block_releases_a_lease_that_was_revoked_before_its_hand_off() -> None:
+    name = "python/giving-up/revoked-in-a-task"
+
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            async with await client.acquire(name, ttl=LONG) as lease:
+                with Client(patient()) as operator:  # The loop learns of no doubt meanwhile.
+                    operator.revoke(name)
+                with pytest.raises(errors.RevokedError):
+                    await lease.hand_off()
+            assert (await client.get(name)).holder_count == 0
+
+    asyncio.run(story())
+
+
 def test_a_lease_is_released_after_a_refused_hand_off() -> None:
     with Client(patient()) as client:
         lease = client.acquire(name := "python/giving-up/refused", ttl=LONG)

@@ -89,6 +89,9 @@ class Lease(Holding):
             result = _finish(start(), read)
             self._disposed_of = True
             return result
+        except errors.RevokedError:
+            self._disposed_of = False  # Nobody can adopt it, so its block releases it.
+            raise
         finally:
             self._disposals.discard(token)
             if self._left_block and self._needs_release() and not self._disposals:

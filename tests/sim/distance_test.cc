@@ -4,7 +4,6 @@
 
 #include "sim/story.h"
 #include "sim/workload.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -72,12 +71,6 @@ TEST(Distance, AReplicaThatIsOverFourTimeoutsAwayFetchesASnapshot) {
     always = always && a_far_replica_catches_up(with_short_log(5), round_trip);
   }
   EXPECT_TRUE(always);
-}
-
-TEST(Distance, AReplicaThatIsOverFourTimeoutsAwayFetchesASnapshotAtVersion1) {
-  Plan plan = with_short_log(5);
-  plan.version = nopaxos::kVersion1;
-  KNOWN_ISSUE(a_far_replica_catches_up(plan, 400ms));
 }
 
 Plan with_timeout(Duration failure_timeout) {

@@ -44,10 +44,6 @@ class Handler {
 
 using MakeHandler = std::function<std::unique_ptr<Handler>(Loop&)>;
 
-// For answers that may block: calls `answer` on a pool of `workers` threads.
-[[nodiscard]] MakeHandler on_workers(std::size_t workers,
-                                     std::function<Response(const Request&)> answer);
-
 struct Listen {
   net::Address address;               // Port zero is any free one.
   std::filesystem::path certificate;  // With these it speaks TLS, as it must beyond loopback.

@@ -1,9 +1,9 @@
 #include "monitor/monitor.h"
 
+#include "monitor/site.h"
+
 namespace tidelock::monitor {
 namespace {
-
-constexpr std::size_t kWorkers = 16;  // A search blocks one.
 
 // The page may load nothing from elsewhere, run no inline script, and be framed by nobody.
 constexpr const char* kContentPolicy =
@@ -24,8 +24,7 @@ Monitor::Monitor(const config::Path& config_file, const http::Listen& listen)
 
 Monitor::Monitor(const config::Path& config_file, std::unique_ptr<http::Server> server)
     : lookout_(config_file), server_(std::move(server)) {
-  server_->start(http::on_workers(
-      kWorkers, [this](const http::Request& request) { return site_.answer(request); }));
+  server_->start([this](http::Loop& loop) { return std::make_unique<Site>(lookout_, loop); });
 }
 
 }  // namespace tidelock::monitor

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "http/server.h"
-#include "monitor/site.h"
+#include "monitor/lookout.h"
 
 namespace tidelock::monitor {
 
@@ -24,7 +24,6 @@ class Monitor {
   Monitor(const config::Path& config_file, std::unique_ptr<http::Server> server);
 
   Lookout lookout_;
-  Site site_{lookout_};
   std::unique_ptr<http::Server> server_;
 };
 

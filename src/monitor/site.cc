@@ -7,6 +7,10 @@ namespace tidelock::monitor {
 namespace {
 
 constexpr Duration kStaleAfter = 10 * Lookout::kInterval;
+constexpr std::size_t kReporters = 4;
+constexpr std::size_t kSearchers = 16;
+constexpr Rate kSearches{.per_second = 10, .burst = 20};  // For each principal.
+constexpr Duration kSearchTime = 4s;  // From its arrival. The page waits for five seconds.
 
 using enum http::Status;
 
@@ -53,57 +57,99 @@ std::optional<bool> check(std::string_view path, const Sighting& sighting) {
   return std::nullopt;
 }
 
-}  // namespace
-
-http::Response Site::answer(const http::Request& request) {
+// Nothing if the request needs a pass.
+std::optional<http::Response> answer_anybody(const http::Request& request,
+                                             const Sighting& sighting) {
   if (request.method != "GET" && request.method != "HEAD") {
-    return {kMethodNotAllowed, "nothing can be changed here; use GET\n"};
+    return {{kMethodNotAllowed, "nothing can be changed here; use GET\n"}};
   }
   const auto* asset = std::ranges::find(kAssets, request.path, &Asset::path);
-  if (asset != kAssets.end()) return {kOk, std::string(asset->text), asset->type};
+  if (asset != kAssets.end()) return {{kOk, std::string(asset->text), asset->type}};
 
-  const std::shared_ptr sighting = lookout_.latest();
-  if (net::now() - sighting->at > kStaleAfter) {
-    return {kUnavailable, "the monitor has stopped looking at the cluster; restart it\n"};
+  if (net::now() - sighting.at > kStaleAfter) {
+    return {{kUnavailable, "the monitor has stopped looking at the cluster; restart it\n"}};
   }
-  if (const std::optional<bool> good = check(request.path, *sighting)) {
+  if (const std::optional<bool> good = check(request.path, sighting)) {
     return *good ? http::Response{kOk, "ok\n"}
                  : http::Response{kUnavailable, "not ready; see `tidelock status`\n"};
   }
   if (request.path != "/metrics" && request.path != "/api/overview" &&
       request.path != "/api/leases") {
-    return {kNotFound, "try /, /metrics, /healthz, /readyz, /readyz/all or /readyz/replica-0\n"};
+    return {{kNotFound, "try /, /metrics, /healthz, /readyz, /readyz/all or /readyz/replica-0\n"}};
   }
-
-  const std::optional<Viewer> viewer = identify(request.bearer, *sighting, wall_time());
-  if (!viewer) {
-    return {kUnauthorized,
-            "this needs a pass that has not expired, from a key in force; see `tidelock pass`\n"};
-  }
-  if (request.path == "/metrics") {
-    return {kOk, metrics_text(*sighting, *viewer), "text/plain; version=0.0.4"};
-  }
-  if (viewer->scope == Pass::Scope::kMetrics)
-    return {kUnauthorized, "this pass is only for /metrics\n"};
-  if (request.path == "/api/overview") return json_answer(overview_json(*sighting, *viewer));
-  const auto prefix = request.query.find("prefix");
-  return answer_search(prefix == request.query.end() ? "" : prefix->second, *viewer, *sighting);
+  return std::nullopt;
 }
 
-http::Response Site::answer_search(const std::string& prefix, const Viewer& viewer,
-                                   const Sighting& sighting) {
-  if (const std::scoped_lock lock(searches_mutex_); !searches_.admit(kSearches, net::now())) {
-    return {kTooManyRequests, "too many searches at once; try again in a moment\n"};
-  }
-  // Or searches that wait in vain would take up the threads that should report the outage.
+http::Response answer_search(const std::string& prefix, const Viewer& viewer,
+                             const Sighting& sighting, Instant deadline) {
   if (!sighting.ready()) return {kUnavailable, "the cluster is not serving\n"};
+  if (net::now() >= deadline) return {kUnavailable, "earlier searches took too long\n"};
 
-  Result<Found> found = search(prefix, viewer, sighting);
+  Result<Found> found = search(prefix, viewer, sighting, deadline);
   if (found) return json_answer(found_json(found.value()));
   const Failure& failure = found.failure();
   if (failure.code == Failure::Code::kDenied) return {kForbidden, failure.message + "\n"};
   if (failure.code == Failure::Code::kInvalid) return {kBadRequest, failure.message + "\n"};
   return {kUnavailable, failure.message + "\n"};
+}
+
+}  // namespace
+
+Site::Site(const Lookout& lookout, http::Loop& loop)
+    : lookout_(lookout), reporters_(loop, kReporters), searchers_(loop, kSearchers) {}
+
+http::Response Site::refusal(http::Status status, std::string_view why) const {
+  return {status, std::string(why) + '\n'};
+}
+
+void Site::handle(std::shared_ptr<http::Exchange> exchange) {
+  const http::Request& request = exchange->request();
+  const std::shared_ptr sighting = lookout_.latest();
+  if (std::optional response = answer_anybody(request, *sighting)) {
+    return exchange->respond(std::move(*response));
+  }
+  const std::optional<Viewer> viewer = identify(request.bearer, *sighting, wall_time());
+  if (!viewer) {
+    return exchange->respond(refusal(
+        kUnauthorized,
+        "this needs a pass that has not expired, from a key in force; see `tidelock pass`"));
+  }
+  if (viewer->scope == Pass::Scope::kMetrics && request.path != "/metrics") {
+    return exchange->respond(refusal(kUnauthorized, "this pass is only for /metrics"));
+  }
+  serve(std::move(exchange), *viewer, sighting);
+}
+
+void Site::serve(std::shared_ptr<http::Exchange> exchange, const Viewer& viewer,
+                 const std::shared_ptr<const Sighting>& sighting) {
+  const http::Request& request = exchange->request();
+  const Instant now = net::now();
+  Share& share = share_of(viewer, now);
+  const http::Work work = viewer.is_operator() ? http::Work::kUpkeep : http::Work::kNew;
+  if (request.path == "/metrics") {
+    return reporters_.run(std::move(exchange), share.party, work, [=] {
+      return http::Response{kOk, metrics_text(*sighting, viewer), "text/plain; version=0.0.4"};
+    });
+  }
+  if (request.path == "/api/overview") {
+    return reporters_.run(std::move(exchange), share.party, work,
+                          [=] { return json_answer(overview_json(*sighting, viewer)); });
+  }
+  if (!share.searches.admit(kSearches, now)) {
+    return exchange->respond(
+        refusal(kTooManyRequests, "too many searches at once; try again in a moment"));
+  }
+  const auto given = request.query.find("prefix");
+  const std::string prefix = given == request.query.end() ? "" : given->second;
+  searchers_.run(std::move(exchange), share.party, work,
+                 [=] { return answer_search(prefix, viewer, *sighting, now + kSearchTime); });
+}
+
+Site::Share& Site::share_of(const Viewer& viewer, Instant now) {
+  std::erase_if(shares_, [now](const auto& entry) {
+    return entry.second.party.use_count() == 1 && entry.second.searches.full_at <= now;
+  });
+  return shares_[leases::principal_of(viewer.credential)];
 }
 
 }  // namespace tidelock::monitor

@@ -1,31 +1,39 @@
 #pragma once
 
-#include <mutex>
-#include <string>
+#include <map>
+#include <memory>
 #include <string_view>
 
 #include "base/rate_limit.h"
-#include "http/message.h"
+#include "http/workers.h"
 #include "monitor/viewer.h"
 
 namespace tidelock::monitor {
 
-// What the monitor answers at each path, and to whom. Any thread may ask.
-class Site {
+// What the monitor answers at each path, and to whom. A request with no good pass, such as a health
+// check, is answered on the loop, so it neither takes a worker nor waits for one.
+class Site final : public http::Handler {
  public:
-  explicit Site(const Lookout& lookout) : lookout_(lookout) {}
+  Site(const Lookout& lookout, http::Loop& loop);
 
-  [[nodiscard]] http::Response answer(const http::Request& request);
+  void handle(std::shared_ptr<http::Exchange> exchange) override;
+  [[nodiscard]] http::Response refusal(http::Status status, std::string_view why) const override;
 
  private:
-  static constexpr Rate kSearches{.per_second = 10, .burst = 20};  // By all viewers together.
+  // What all the passes of one principal have in common.
+  struct Share {
+    std::shared_ptr<http::Party> party = std::make_shared<http::Party>();
+    RateLimit searches;
+  };
 
-  [[nodiscard]] http::Response answer_search(const std::string& prefix, const Viewer& viewer,
-                                             const Sighting& sighting);
+  void serve(std::shared_ptr<http::Exchange> exchange, const Viewer& viewer,
+             const std::shared_ptr<const Sighting>& sighting);
+  [[nodiscard]] Share& share_of(const Viewer& viewer, Instant now);
 
   const Lookout& lookout_;
-  std::mutex searches_mutex_;
-  RateLimit searches_;
+  std::map<leases::PrincipalId, Share> shares_;
+  http::Workers reporters_;  // These only compute, so that metrics never wait for the cluster.
+  http::Workers searchers_;
 };
 
 }  // namespace tidelock::monitor

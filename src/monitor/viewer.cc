@@ -35,11 +35,13 @@ std::vector<std::string> narrow(const std::string& prefix, const Viewer& viewer)
   return parts.empty() ? std::vector{prefix} : parts;
 }
 
-Result<Found> list(api::Engine& engine, const std::vector<std::string>& prefixes) {
+Result<Found> list(api::Engine& engine, const std::vector<std::string>& prefixes,
+                   Instant deadline) {
   Found found;
   std::size_t pages = 0;
   for (const std::string& prefix : prefixes) {
     for (std::optional<std::string> after = ""; after && !found.more;) {
+      if (pages > 0 && net::now() >= deadline) return Found{std::move(found.names), true};
       Result<Page> page = api::list(engine, {prefix, *after}).wait();
       if (!page) return page.failure();
       found.names.insert(found.names.end(), page->names.begin(), page->names.end());
@@ -70,17 +72,24 @@ std::optional<Viewer> identify(std::string_view pass, const Sighting& sighting, 
   return std::nullopt;
 }
 
-Result<Found> search(const std::string& prefix, const Viewer& viewer, const Sighting& sighting) {
+Result<Found> search(const std::string& prefix, const Viewer& viewer, const Sighting& sighting,
+                     Instant deadline) {
   const auto engine = std::make_shared<api::Engine>(
       sighting.config, client::Settings{kSearchPatience, kSearchPatience},
       sighting.keyring.issue_for_reading(viewer.credential));
   const absl::Cleanup closer = [&] { engine->close(); };
 
-  Result<Found> found = list(*engine, narrow(prefix, viewer));
+  Result<Found> found = list(*engine, narrow(prefix, viewer), deadline);
   if (!found) return found;
-  for (NameInfo& info : found->names) {
+  for (std::size_t done = 0; done < found->names.size(); ++done) {
+    NameInfo& info = found->names[done];
     // A list shows only the oldest holder.
     if (info.holders.size() == info.holder_count && info.waiter_count == 0) continue;
+    if (done > 0 && net::now() >= deadline) {
+      found->names.resize(done);
+      found->more = true;
+      break;
+    }
     Result<NameInfo> whole = api::inspect(*engine, {{info.name}}).wait();
     if (!whole) return whole.failure();
     info = std::move(whole).value();

@@ -34,8 +34,9 @@ struct Found {
 };
 
 // The first names that begin with `prefix` and that the viewer may read. It asks in the viewer's
-// own name, so it is the cluster that enforces their rights and their rate. It blocks.
+// own name, so it is the cluster that enforces their rights and their rate. It blocks. If it
+// is not done at `deadline`, it gives the names that it has, and says that there are more.
 [[nodiscard]] Result<Found> search(const std::string& prefix, const Viewer& viewer,
-                                   const Sighting& sighting);
+                                   const Sighting& sighting, Instant deadline);
 
 }  // namespace tidelock::monitor

@@ -1,6 +1,6 @@
 # Debian's own Python, which is the one that has its python3-selenium.
 foreach(subject access audit elections exit_codes files hardening holders mistakes mounts page prometheus proxies
-                run_signals status visitors)
+                run_signals searches status visitors)
   add_test(NAME operators.${subject} COMMAND ${apart} /usr/bin/python3 -B -m unittest ${subject}_test
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(operators.${subject} PROPERTIES LABELS operators

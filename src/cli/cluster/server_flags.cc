@@ -6,16 +6,29 @@
 namespace tidelock::cli {
 namespace {
 
-http::Response answer_probe(const server::Vitals& vitals, const http::Request& request) {
-  if (request.path != "/healthz" && request.path != "/readyz") {
-    return {http::Status::kNotFound, "try /healthz or /readyz\n"};
+class Probes final : public http::Handler {
+ public:
+  explicit Probes(const server::Vitals& vitals) : vitals_(vitals) {}
+
+  void handle(std::shared_ptr<http::Exchange> exchange) override {
+    exchange->respond(answer(exchange->request().path));
   }
-  const Instant now = net::now();
-  if (request.path == "/healthz" ? vitals.is_live(now) : vitals.is_ready(now)) {
-    return {.body = "ok\n"};
+  [[nodiscard]] http::Response refusal(http::Status status, std::string_view why) const override {
+    return {status, std::string(why) + '\n'};
   }
-  return {http::Status::kUnavailable, "no; see `tidelock status`\n"};
-}
+
+ private:
+  [[nodiscard]] http::Response answer(std::string_view path) const {
+    if (path != "/healthz" && path != "/readyz") {
+      return refusal(http::Status::kNotFound, "try /healthz or /readyz");
+    }
+    const Instant now = net::now();
+    if (path == "/healthz" ? vitals_.is_live(now) : vitals_.is_ready(now)) return {.body = "ok\n"};
+    return refusal(http::Status::kUnavailable, "no; see `tidelock status`");
+  }
+
+  const server::Vitals& vitals_;
+};
 
 }  // namespace
 
@@ -43,7 +56,7 @@ void ServerFlags::run(server::Invocation invocation,
   server::Vitals vitals;
   http::Server probes({.address = net::Address::resolve(probes_), .has_secrets = false},
                       {.max_connections = kMaxProbes});
-  probes.start(http::on_workers(1, std::bind_front(answer_probe, std::cref(vitals))));
+  probes.start([&](http::Loop&) { return std::make_unique<Probes>(vitals); });
   invocation.vitals = &vitals;
   serve(invocation);
 }

@@ -47,7 +47,8 @@ class Party {
 };
 
 // A party may have seven eighths of the places that the other parties have left. So one alone can
-// use most of a budget, and there is still room for the next.
+// use most of a budget, and there is still room for the next. A few parties would fill it that way,
+// so in the last sixteenth a party may have only a sixteenth as many places as are free.
 class Budget {
  public:
   // Takes one place for as long as it lives. Ask has_room_for() first.
@@ -70,15 +71,20 @@ class Budget {
     std::shared_ptr<Party> party_;
   };
 
-  Budget(Room room, std::size_t places) : room_(room), free_(places) {}
+  Budget(Room room, std::size_t places)
+      : room_(room), reserve_(places / kReserveDivisor), free_(places) {}
 
   [[nodiscard]] bool has_room_for(const Party& party) const {
-    constexpr std::size_t kUsedPerFreePlace = 7;
-    return party.share_used(room_) < kUsedPerFreePlace * free_;
+    const std::size_t used = party.share_used(room_);
+    return free_ > reserve_ ? used < kUsedPerFreePlace * free_ : used * kReserveDivisor < free_;
   }
 
  private:
+  static constexpr std::size_t kUsedPerFreePlace = 7;
+  static constexpr std::size_t kReserveDivisor = 16;
+
   Room room_;
+  std::size_t reserve_;
   std::size_t free_;
 };
 

@@ -17,3 +17,6 @@ Elections still heed that marker, so the real disks wait until the operator rebo
 **What is left.** The note only adds a refusal, and can be missing: on a machine that was installed again, beside a read-only key, or if an earlier release made the disk. A second set then begins as before, with the first keys
 (`LostKeys.StayRevokedThoughMachinesWithNoNotes…`, expected to fail). To suspend every key in a history that has no founder would close that. It changes a logged result, so it needs a new cluster version, and each first start without `--first` would need `confirm-principal`.
 The wait for the operator has [a twin](a-marker-of-a-set-that-never-granted.md).
+
+So has the revived key. A true first `init` and a second one on machines with no notes read the same files, find the same empty disks, and hear nobody. The first must serve the key that `init` wrote, and the second must refuse it.
+No server can tell them apart. A suspension would only ask the operator, whose script for a first start would confirm the key both times.

@@ -28,7 +28,7 @@ The first test of stale grants rolled every disk back and restarted the cluster.
   Nothing runs twice. `Relayed.AKeyFromAClockThatIsMinutesAhead…` is expected to fail.
 - The floor of tokens belongs to one key on one thread. Another thread or gateway may pass a stale grant on, and replays one that has an idempotency key.
   The Java client has its own floor, but no identity, so it refuses only the grants that are below that floor.
-- Each further key can take seven eighths of what is left. So about five principals together can still fill a thread.
+- Each further key can take seven eighths of what is left. So about five principals together could still fill a thread, until [a later fix](five-principals-filled-a-gateway.md).
 - The monitor still reads its certificate only at start.
 
 The cost of the stricter JSON parsing was not measured.

@@ -57,7 +57,21 @@ std::optional<bool> check(std::string_view path, const Sighting& sighting) {
   return std::nullopt;
 }
 
-// Nothing if the request needs a pass.
+http::Response answer_search(const std::string& prefix, const Viewer& viewer,
+                             const Sighting& sighting, Instant deadline) {
+  if (!sighting.ready()) return {kUnavailable, "the cluster is not serving\n"};
+  if (net::now() >= deadline) return {kUnavailable, "earlier searches took too long\n"};
+
+  Result<Found> found = search(prefix, viewer, sighting, deadline);
+  if (found) return json_answer(found_json(found.value()));
+  const Failure& failure = found.failure();
+  if (failure.code == Failure::Code::kDenied) return {kForbidden, failure.message + "\n"};
+  if (failure.code == Failure::Code::kInvalid) return {kBadRequest, failure.message + "\n"};
+  return {kUnavailable, failure.message + "\n"};
+}
+
+}  // namespace
+
 std::optional<http::Response> answer_anybody(const http::Request& request,
                                              const Sighting& sighting) {
   if (request.method != "GET" && request.method != "HEAD") {
@@ -79,21 +93,6 @@ std::optional<http::Response> answer_anybody(const http::Request& request,
   }
   return std::nullopt;
 }
-
-http::Response answer_search(const std::string& prefix, const Viewer& viewer,
-                             const Sighting& sighting, Instant deadline) {
-  if (!sighting.ready()) return {kUnavailable, "the cluster is not serving\n"};
-  if (net::now() >= deadline) return {kUnavailable, "earlier searches took too long\n"};
-
-  Result<Found> found = search(prefix, viewer, sighting, deadline);
-  if (found) return json_answer(found_json(found.value()));
-  const Failure& failure = found.failure();
-  if (failure.code == Failure::Code::kDenied) return {kForbidden, failure.message + "\n"};
-  if (failure.code == Failure::Code::kInvalid) return {kBadRequest, failure.message + "\n"};
-  return {kUnavailable, failure.message + "\n"};
-}
-
-}  // namespace
 
 Site::Site(const Lookout& lookout, http::Loop& loop)
     : lookout_(lookout), reporters_(loop, kReporters), searchers_(loop, kSearchers) {}

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/rate_limit.h"
@@ -9,6 +10,10 @@
 #include "monitor/viewer.h"
 
 namespace tidelock::monitor {
+
+// Nothing if the request needs a pass.
+[[nodiscard]] std::optional<http::Response> answer_anybody(const http::Request& request,
+                                                           const Sighting& sighting);
 
 // What the monitor answers at each path, and to whom. A request with no good pass, such as a health
 // check, is answered on the loop, so it neither takes a worker nor waits for one.

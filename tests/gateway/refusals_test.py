@@ -167,6 +167,20 @@ class Refusals(WithGateway):
         self.assertEqual(get(call.url + "healthz")[0], 200)
         self.assertEqual(call("acquire", name="c").verdict, (503, "unavailable", "not_executed"))
 
+    def test_eight_principals_that_take_all_they_can_leave_room_for_another(self) -> None:
+        _, call = self.start_gateway("--threads", "1", "--max-connections", "256")
+        for name in "abcdefgh":
+            self.caller_for(name, "--hold", "")
+            greedy = Caller(call.url, self.folder / f"{name}.key")
+            greedy.must("list")
+            status = 200
+            while status == 200:
+                watch = greedy.send("watch", prefix="")
+                self.addCleanup(watch.close)
+                status = self.enterContext(watch.getresponse()).status
+            self.assertEqual(status, 503)
+        call.must("acquire", name="b")
+
     def test_keys_that_are_yet_to_be_checked_have_one_share_between_them(self):
         _, call = self.start_gateway("--threads", "1", "--max-connections", "16", "--timeout", "1m")
         held = call.must("acquire", name="a", ttl_ms=LONG)

@@ -9,7 +9,7 @@ class Health : public Proxies {
  protected:
   void start_watching(std::size_t proxies) {
     start_with(proxies);
-    site.emplace(lookout.emplace(file));
+    lookout.emplace(file);
   }
 
   // For a fault that is aimed at a role: a pause of a busy machine must not give it to another
@@ -17,17 +17,18 @@ class Health : public Proxies {
   void start_watching_with_lasting_roles(std::size_t proxies) {
     configure(proxies);
     start_without_failovers();
-    site.emplace(lookout.emplace(file));
+    lookout.emplace(file);
   }
 
   void close_sequencers_client_ports(bool closed = true) {
     for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i), closed);
   }
 
+  [[nodiscard]] http::Status status_of(const std::string& path) {
+    return monitor::answer_anybody({"GET", path}, *lookout->latest()).value().status;
+  }
   [[nodiscard]] bool monitor_answers(const std::string& path, int status) {
-    return eventually([&] {
-      return site->answer({"GET", path}).status == static_cast<http::Status>(status);
-    });
+    return eventually([&] { return status_of(path) == static_cast<http::Status>(status); });
   }
 
   void expect_approval() {
@@ -47,7 +48,6 @@ class Health : public Proxies {
   }
 
   std::optional<monitor::Lookout> lookout;
-  std::optional<monitor::Site> site;
 };
 
 TEST_F(Health, AProxyThatNoClientCanReachIsNotApproved) {
@@ -132,7 +132,7 @@ TEST_F(Health, FollowersWhoseDisksHangAreNotVoters) {
   // After a failover these replicas could not join the new view, which has another diagnosis.
   config.protocol.failure_timeout = NoFailover::kFailureTimeout;
   start();
-  site.emplace(lookout.emplace(file));
+  lookout.emplace(file);
   const std::uint8_t leader = *await_health().leader();
   const std::vector hung{replica_member((leader + 1) % 5), replica_member((leader + 2) % 5)};
   for (const Member replica : hung) cluster->delay_syncs(replica.index, 1h);
@@ -169,10 +169,10 @@ TEST_F(Health, TheOnlySequencerIsNotApproved) {
   config.sequencers.resize(1);
   config.controllers[0].sequencers = {0};
   cluster.emplace(file, config, LocalCluster::Options{servers_program});
-  site.emplace(lookout.emplace(file));
+  lookout.emplace(file);
   EXPECT_THAT(tidelock("wait-healthy"), Exits(1, "sequencer 0 has no standby"));
   EXPECT_TRUE(monitor_answers("/readyz", 200));
-  EXPECT_EQ(site->answer({"GET", "/readyz/all"}).status, http::Status::kUnavailable);
+  EXPECT_EQ(status_of("/readyz/all"), http::Status::kUnavailable);
 }
 
 }  // namespace

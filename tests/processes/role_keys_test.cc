@@ -75,7 +75,7 @@ TEST_F(RoleKeyFiles, AProxyAndAMonitorNeedNoOtherEvenThroughARotation) {
     const auto seen = lookout.latest();
     const std::optional viewer = monitor::identify(pass, *seen, monitor::wall_time());
     if (!viewer || !seen->ready() || !seen->status.healthy()) return false;
-    auto found = monitor::search("shown", *viewer, *seen);
+    auto found = monitor::search("shown", *viewer, *seen, kNever);
     return found && !found->names.empty();
   };
   const auto expect_both_work = [&] {

@@ -45,47 +45,52 @@ void Gate::rekey(RoleKeys keyring) {
   }
 }
 
-Gate::Opened Gate::open(ByteView datagram, ByteView source, Instant now, Bytes& plain) {
+Gate::Opened Gate::open(ByteView datagram, ByteView source, Instant now, Bytes& plain,
+                        ByteView host) {
   const auto prefix = peek_prefix(datagram);
   if (!prefix) return Dropped{Drop::kMalformed};
   // Our file is an old copy. A rejection would blame the clients that have the right key.
   if (oldest_key_ > keyring_.keys.back().epoch) return Dropped{Drop::kUnknownEpoch};
   if (prefix->version != kVersion) return rejector_.reject(datagram, Drop::kOtherVersion, now);
   if (prefix->kind == Kind::kFromClient) return on_messages(datagram, source, now, plain);
-  if (prefix->kind == Kind::kHello) return on_hello(datagram, source, now);
+  if (prefix->kind == Kind::kHello) return on_hello(datagram, source, host, now);
   return Dropped{Drop::kMisdirected};
 }
 
 // Keeps nothing of the connection. The cheap checks come first.
-Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, Instant now) {
+Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, ByteView host, Instant now) {
   if (datagram.size() != sizeof(Hello)) return Dropped{Drop::kMalformed};
   const Hello hello = *peek<Hello>(datagram);
   if (refuses_old_clients_ && hello.prefix.id < kClientVersionTag) {
     return reject_old_client(datagram, now);
   }
   const KeyShare* cluster = key_in_force(hello.epoch);
-  if (!cluster) return rejector_.reject(datagram, Drop::kUnknownEpoch, now);
+  if (!cluster) return reject_key(datagram, Drop::kUnknownEpoch, now);
   const nopaxos::Credential credential{hello.credential};
   const std::optional<Key> whole = cluster->principal_secret(credential);
   const bool writes = whole && is_signed_with(*whole, hello);
   const Key principal = writes ? *whole : cluster->reading_secret(credential);
   if (!writes && !is_signed_with(principal, hello)) {
     // A proxy cannot tell the operator's hello from a forgery, so it blames no key.
-    return whole ? rejector_.reject(datagram, Drop::kForged, now) : Dropped{Drop::kMisdirected};
+    return whole ? reject_key(datagram, Drop::kForged, now) : Dropped{Drop::kMisdirected};
   }
 
   if (hello.cookie == Cookie{}) {
     return HelloReply{challenge(hello, principal, cookies_.issue(hello, source, now))};
   }
   if (!cookies_.is_fresh(hello, source, now)) return Dropped{Drop::kReplayed};
-  if (is_too_crowded_for(credential, now)) {
+  RateLimit& welcomes = welcomes_of(host);
+  const bool is_modest = RateLimit(welcomes).admit(kModestHost, now);
+  const Instant as_of = is_modest ? now : now - kKeptForModestHosts;
+  if (is_too_crowded_for(credential, as_of)) {
     if (hello.prefix.id < kClientVersionTag) return Dropped{Drop::kTooManyHellos};
     return Dropped{Drop::kTooManyHellos, challenge(hello, principal, appoint(hello, now))};
   }
   // A hello that one limit refuses is charged to neither, since its cookie can be presented again.
   // An assured one overdraws the Gate's limit, so those that crowd the Gate pay for it.
-  if (hello_quota_ && !hello_quota_(credential, now)) return Dropped{Drop::kTooManyHellos};
-  hello_limit_.charge(kHellos.per_second, now, 1);
+  if (hello_quota_ && !hello_quota_(credential, as_of)) return Dropped{Drop::kTooManyHellos};
+  hello_limit_.charge(kHellos.per_second, as_of, 1);
+  if (is_modest) welcomes.charge(kModestHost.per_second, now, 1);
   cookies_.spend(hello);
 
   const auto client = std::bit_cast<PublicKey>(hello.client);
@@ -101,6 +106,11 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, Instant now) {
   seal_with(welcome_key(principal, *agreed, client),
             {.kind = Kind::kWelcome, .id = hello.prefix.id}, bytes_of(grant), hello_reply_);
   return HelloReply{hello_reply_};
+}
+
+RateLimit& Gate::welcomes_of(ByteView host) {
+  const Key hash = derive(keyring_.naming, "host", {bytes_of(welcomes_salt_), host});
+  return welcomes_[hash[0].value % welcomes_.size()];
 }
 
 // Challenges have no rate limit, because replayed hellos could use it up.
@@ -136,7 +146,7 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
   const bool old_client = header->counter < kClientVersionTag;
   if (refuses_old_clients_ && old_client) return reject_old_client(datagram, now);
   const KeyShare* cluster = key_in_force(header->epoch);
-  if (!cluster) return rejector_.reject(datagram, Drop::kUnknownEpoch, now);
+  if (!cluster) return reject_key(datagram, Drop::kUnknownEpoch, now);
 
   const nopaxos::Caller caller{{header->prefix.id, header->id_high}, {header->credential}};
   Connection* connection = table_.find(caller.connection);

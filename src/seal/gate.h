@@ -63,8 +63,9 @@ class Gate {
   void prefetch(Prefetch step, nopaxos::ConnectionId id) const { table_.prefetch(step, id); }
 
   // `source` is as for Source. The result points into `plain` or this Gate, until the next call.
+  // `host` is the source without its port.
   std::variant<FromClient, HelloReply, Dropped> open(ByteView datagram, ByteView source,
-                                                     Instant now, Bytes& plain);
+                                                     Instant now, Bytes& plain, ByteView host = {});
 
   // Appends one datagram to `out` and returns the source to send it to, valid until the next
   // open(). Does nothing if we have not heard from that connection. At most wire::kMaxMessage.
@@ -73,6 +74,8 @@ class Gate {
   void rekey(RoleKeys keyring);
   // Earlier keys count as retired, though the keyring may have them.
   void set_oldest_key(Epoch epoch) { oldest_key_ = epoch; }
+  // After that time our keys may be an old copy, so a key that they do not know gets no rejection.
+  void vouch_for_keys_until(Instant end) { keys_current_until_ = end; }
   // From now on, clients of a version before kClientVersion get a rejection that says so.
   void refuse_old_clients(bool refuses = true) { refuses_old_clients_ = refuses; }
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
@@ -85,6 +88,10 @@ class Gate {
   // A welcome costs as much as fifty requests, so welcomes may take only about half of a thread's
   // time.
   static constexpr Rate kHellos{.per_second = 10'000, .burst = 2'000};
+  // A host that has had more welcomes than this finds every limit as it was
+  // kKeptForModestHosts ago. The turns that have accrued since are kept for the other hosts.
+  static constexpr Rate kModestHost{.per_second = 1, .burst = 8};
+  static constexpr Duration kKeptForModestHosts = 100ms;
 
   [[nodiscard]] const KeyShare* key_in_force(Epoch epoch) const {
     return epoch < oldest_key_ ? nullptr : keyring_.find(epoch);
@@ -92,7 +99,11 @@ class Gate {
   Dropped reject_old_client(ByteView datagram, Instant now) {
     return rejector_.reject(datagram, Drop::kOtherVersion, now, {}, kClientVersion);
   }
-  Opened on_hello(ByteView datagram, ByteView source, Instant now);
+  Dropped reject_key(ByteView datagram, Drop why, Instant now) {
+    return now < keys_current_until_ ? rejector_.reject(datagram, why, now) : Dropped{why};
+  }
+  Opened on_hello(ByteView datagram, ByteView source, ByteView host, Instant now);
+  RateLimit& welcomes_of(ByteView host);
   ByteView challenge(const Hello& hello, const Key& principal, const Cookie& cookie);
   [[nodiscard]] bool is_too_crowded_for(nopaxos::Credential credential, Instant now);
   [[nodiscard]] Cookie appoint(const Hello& hello, Instant now);
@@ -101,6 +112,7 @@ class Gate {
 
   RoleKeys keyring_;
   Epoch oldest_key_ = 0;
+  Instant keys_current_until_ = kNever;
   bool refuses_old_clients_ = false;
   std::map<Epoch, KeyPair> identities_;
   ConnectionTable table_;
@@ -110,6 +122,8 @@ class Gate {
   HelloQuota assured_hellos_;
   RateLimit hello_limit_;
   std::array<Instant, 61> last_appointments_{};  // By key, so that one cannot book all the others'.
+  std::vector<RateLimit> welcomes_{1024};        // By a hash of the host.
+  std::uint64_t welcomes_salt_ = random_word();
   HelloCookies cookies_;
   Bytes hello_reply_;
   Rejector rejector_;

@@ -44,9 +44,34 @@ class Outage(Configured):
         up.stdout.readline()
         eventually(lambda: self.tidelock("wait-healthy").returncode == 0)
         self.must("rotate-cluster-key", "--timeout", "60s")
+        self.must("write-principal-key", "default", "valid.key", "--timeout", "60s")
         self.must("retire-cluster-key", "--force", "--timeout", "60s")
         up.terminate()
         up.wait()
+
+    def test_servers_that_all_start_on_an_old_key_file_blame_no_valid_key(self) -> None:
+        old = (self.folder / "cluster.key").read_bytes()
+        shutil.copy(self.folder / "client.key", self.folder / "retired.key")
+        self.rotate_and_stop()
+        new = (self.folder / "cluster.key").read_bytes()
+        (self.folder / "cluster.key").write_bytes(old)
+        self.assertIn("is an old copy", self.tidelock("replica", "0").stderr)
+        for index in "01":
+            self.spawn("sequencer", index)
+        eventually(lambda: all("pid" in each for each in self.status()["sequencers"]))
+
+        def exit_code(key: str) -> int:
+            return self.tidelock("list", "--key", key, "--timeout", "2s").returncode
+
+        self.assertEqual(exit_code("valid.key"), 3)
+        self.assertEqual(exit_code("retired.key"), 3)
+
+        (self.folder / "cluster.key").write_bytes(new)
+        self.spawn("controller", "0")
+        for index in "01234":
+            self.spawn("replica", index)
+        eventually(lambda: exit_code("valid.key") == 0)
+        eventually(lambda: exit_code("retired.key") not in (0, 3))
 
     def monitor_a_sequencer_with(self, key_file):
         """No other server runs. Returns a function that gives the status of a pass."""

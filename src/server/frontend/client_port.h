@@ -31,6 +31,7 @@ class ClientPort final : frontend::Outlet {
   // As PeerPort::oldest_key(), which may know better than the file.
   void set_oldest_key(seal::Epoch epoch) { frontend_.set_oldest_key(epoch); }
 
+  void from_sequencer(std::uint8_t sequencer, const nopaxos::Downstream& message, Instant now);
   void drain();  // Passes on some of the datagrams that wait.
   // Gives the frontend its turn. Returns when to call these two again.
   [[nodiscard]] Instant advance();

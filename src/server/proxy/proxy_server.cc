@@ -54,7 +54,7 @@ class ProxyServer final : PeerPort::Listener {
   void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) override {
     const auto* downstream = std::get_if<nopaxos::Downstream>(&message);
     if (downstream == nullptr || from.role != nopaxos::Role::kSequencer) return;
-    clients_.frontend().from_sequencer(from.index, *downstream, now);
+    clients_.from_sequencer(from.index, *downstream, now);
   }
 
   void on_members(const nopaxos::MemberNews& /*news*/, const config::Config& config) override {

@@ -29,7 +29,7 @@ void HostedFrontend::take_turn(Instant now) {
   port_.set_oldest_key(oldest_key_.load(std::memory_order_relaxed));
   port_.frontend().set_sequencers(sequencers_.load(std::memory_order_relaxed));
   downstream_.read([&](const Envelope<nopaxos::Downstream>& envelope) {
-    port_.frontend().from_sequencer(envelope.sequencer, envelope.message, now);
+    port_.from_sequencer(envelope.sequencer, envelope.message, now);
   });
   port_.drain();
   old_key_used_at_.store(port_.old_key_used_at(), std::memory_order_release);

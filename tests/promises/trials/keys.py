@@ -163,3 +163,18 @@ def revoked_flood(trial):
         time.sleep(1)
         trial.time_a_handover()
         os.waitpid(flooder, 0)
+
+
+def old_cluster_key(trial):
+    servers = trial.servers
+    trial.start_clients()
+    old = shutil.copy(servers.folder / "cluster.key", lab.FOLDER / "old.key")
+    with trial.fault("every key is rotated", "goesOn"):
+        lab.need(rotate_all(trial, "thief"), "a step of the rotation refused")
+    new = shutil.copy(servers.folder / "cluster.key", lab.FOLDER / "new.key")
+    with trial.fault("all servers start on the old key file, and then on the new", outage=True):
+        for file in (old, new):
+            servers.cut_power()
+            shutil.copy(file, servers.folder / "cluster.key")
+            servers.start(servers.servers)
+            time.sleep(6)

@@ -1,5 +1,4 @@
 """The faults behind docs/known-issues.md. Each trial names the checks that its issue breaks. All others must hold."""
-import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +8,6 @@ from clients import list_all
 from servers import CUT_OFF, firewall, replica_ports, sequencer_ports
 from trials.disks import slow_all_disks
 from trials.keepers import flood, large_holdings
-from trials.keys import rotate_all
 from trials.links import LASTING
 from trials.runners import IN_GROUP
 
@@ -78,22 +76,6 @@ def slow_disks(trial):
         slow_all_disks(trial, 0.2)
         trial.time_a_handover()
         slow_all_disks(trial, 0)
-
-
-def old_cluster_key(trial):
-    servers = trial.servers
-    trial.may_break("refusalsHaveCause")  # The sequencers take the old file's word, and reject the new keys.
-    trial.start_clients()
-    old = shutil.copy(servers.folder / "cluster.key", lab.FOLDER / "old.key")
-    with trial.fault("every key is rotated", "goesOn"):
-        lab.need(rotate_all(trial, "thief"), "a step of the rotation refused")
-    new = shutil.copy(servers.folder / "cluster.key", lab.FOLDER / "new.key")
-    with trial.fault("all servers start on the old key file, and then on the new", outage=True):
-        for file in (old, new):
-            servers.cut_power()
-            shutil.copy(file, servers.folder / "cluster.key")
-            servers.start(servers.servers)
-            time.sleep(6)
 
 
 def large_holders_crowded(trial):

@@ -12,12 +12,12 @@ namespace {
 
 class Handshakes : public testing::Test {
  protected:
-  bool welcomes(seal::ClientChannel& client) {
+  bool welcomes(seal::ClientChannel& client, ByteView host = "here") {
     Bytes hello, again, plain;
     client.hello(hello);
-    const auto challenge = std::get<seal::HelloReply>(gate_.open(hello, "here", now, plain));
+    const auto challenge = std::get<seal::HelloReply>(gate_.open(hello, host, now, plain, host));
     EXPECT_TRUE(client.answer_challenge(challenge.datagram, again));
-    return std::holds_alternative<seal::HelloReply>(gate_.open(again, "here", now, plain));
+    return std::holds_alternative<seal::HelloReply>(gate_.open(again, host, now, plain, host));
   }
   int flood(seal::ClientChannel& client) {
     int welcomed = 0;
@@ -47,6 +47,18 @@ TEST_F(Handshakes, OnePrincipalCannotTakeThemAll) {
     ASSERT_TRUE(welcomes(admin));
   }
   EXPECT_LE(all, 1100) << "10,000 a second in all";
+}
+
+// Two hosts may share a counter by chance, so a few of the newcomers may count as the flooder.
+TEST_F(Handshakes, AHostThatFloodsLeavesTurnsToOthersWithItsKey) {
+  seal::ClientChannel flooder(keyring.issue({1})), newcomer(keyring.issue({1}));
+  int welcomed = 0;
+  for (int host = 0; host < 100; ++host) {
+    now += 5ms;
+    flood(flooder);
+    if (welcomes(newcomer, std::to_string(host))) ++welcomed;
+  }
+  EXPECT_GE(welcomed, 90);
 }
 
 }  // namespace

@@ -296,13 +296,12 @@ void require_wait_for_predecessor(const config::Config& config, leases::Millis w
   if (!follows_another(config)) return;
   const TtlRecord record(config);
   const std::optional recorded = record.longest_ttl();
-  if (!recorded) {
-    throw Error(
-        "an earlier cluster had its keys here, and left no valid {} to say how long its leases "
-        "were. Delete {} once they have all run out",
-        record.file().filename().string(), max_ttl_file(config).string());
-  }
-  require_wait_of(std::max(*recorded, earlier_max_ttl(config)), config, wait);
+  require_wait_of(std::max(recorded.value_or(0ms), earlier_max_ttl(config)), config, wait);
+  if (recorded) return;
+  throw Error(
+      "an earlier cluster had its keys here, and left no valid {} to say how long its leases were. "
+      "Delete {} once they have all run out",
+      record.file().filename().string(), max_ttl_file(config).string());
 }
 
 bool create_cluster_key(const config::Config& config, seal::Roles roles) {

@@ -31,8 +31,7 @@ An independent test of this fix found three more shapes in which a killed worker
 |---|---|
 | `tidelock ... --hold \| worker` | It is the twin of `sh -c 'tidelock ... --hold \| head -1'`, whose caller works on. |
 | `worker < <(tidelock ...)` | It is the twin of `$(head -1 < <(tidelock ...))`. |
-| `< <(tidelock ... &)` | The subshell exits before the command looks, so process 1 is taken for the program. This one is open. |
+| `< <(tidelock ... &)` | The subshell exits before the command looks, so process 1 is taken for the program. [A later fix](a-holder-outlived-its-program.md) closed this one. |
 
 **Tests.** In `holders_test.py`: `test_a_script_that_reads_only_the_first_line_keeps_its_lease`, `test_a_holder_with_no_reader_outlives_its_next_line` and `test_a_holder_releases_though_its_reader_closes_before_it_interrupts`.
 The test of a killed reader asserted the bug, since it killed only a `cat`. It now kills the script that started the command, behind a subshell and `timeout`, with the same checks.
-`test_a_holder_ends_with_its_script_though_its_parent_exited_at_once` is expected to fail.

@@ -52,6 +52,7 @@ public final class ClientTest {
   private volatile boolean grantsComeLate;
   private volatile boolean adoptersAskSoon;
   private volatile String lastBearer;
+  private List<String> passed;
   private HttpServer relay;
   private Client client;
   private Client relayed;
@@ -75,7 +76,7 @@ public final class ClientTest {
     return URI.create("http://127.0.0.1:" + relay.getAddress().getPort());
   }
 
-  /** The code "pass" lets one request through. */
+  /** The code "pass" lets one request through, and any copies that have its idempotency key. */
   private void refuse(String operation, String... codes) {
     refusals.put("/v1/" + operation, new ConcurrentLinkedQueue<>(List.of(codes)));
   }
@@ -85,7 +86,7 @@ public final class ClientTest {
     keysSeen.addAll(keys == null ? List.of() : keys);
     lastBearer = exchange.getRequestHeaders().getFirst("Authorization");
     Queue<String> codes = refusals.get(exchange.getRequestURI().getPath());
-    String code = codes == null ? null : codes.poll();
+    String code = codes == null ? null : nextCode(codes, keys);
     if (code == null || code.equals("pass")) {
       forward(exchange);
       return;
@@ -97,6 +98,14 @@ public final class ClientTest {
           Gateway.JSON.toJson(Map.of("code", code, "outcome", outcome, "error", code))
               .getBytes(UTF_8));
     }
+  }
+
+  private synchronized String nextCode(Queue<String> codes, List<String> keys) {
+    String code = keys != null && keys.equals(passed) ? "pass" : codes.poll();
+    if ("pass".equals(code)) {
+      passed = keys;
+    }
+    return code;
   }
 
   private void forward(HttpExchange exchange) throws IOException {

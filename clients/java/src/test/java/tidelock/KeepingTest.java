@@ -8,11 +8,13 @@ import static tidelock.ClientTest.URL;
 
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -81,12 +83,17 @@ public final class KeepingTest {
     run(PROGRAM, "add-principal", "java-watcher", file.toString(), "--hold", "keeping/",
         "--timeout", "60s");
     Client client = new Client(URL, file);
-    try (Watch watch = client.watch("keeping/watched")) {
+    Client stale = new Client(URL, Files.copy(file, file.resolveSibling("stale.key")));
+    try (Watch watch = client.watch("keeping/watched");
+         Watch refused = stale.watch("keeping/watched")) {
+      FutureTask<Watch.Change> next = new FutureTask<>(watch::next);
+      new Thread(next).start();
       run(PROGRAM, "rotate-principal", "java-watcher", file.toString(), "--grace", "2s",
           "--timeout", "60s");
-      Thread.sleep(4000);
+      assertEquals("unauthenticated", assertThrows(TidelockException.class, refused::next).code());
+      Thread.sleep(1000); // The other stream may have another thread of the gateway.
       try (Lease lease = client.acquire("keeping/watched", LONG)) {
-        assertEquals(lease.token(), watch.next().token());
+        assertEquals(lease.token(), next.get().token());
       }
     }
   }

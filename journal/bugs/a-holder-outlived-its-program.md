@@ -1,0 +1,32 @@
+# `--hold` renewed for ever after its program was killed
+
+**Found by:** an independent test of [852bfafa](a-holder-behind-head.md), which caused it.
+
+**How it showed.** A program started `acquire --hold`, and was killed. Six TTLs later the lease was still renewed (N36).
+
+**Cause.** The walk over ancestors watched a process that was no part of the program.
+
+**Fix.** The command watches the processes that the grant could have been passed up to. Where it cannot tell, it watches more, since a late handover is the lesser harm.
+
+| shape | was watched | now |
+|---|---|---|
+| `runuser`, `su` | the wrapper, whose files are hidden from another user | Its name shows what it is. |
+| a daemon | process 1 too | A fork's parent counts only if they share a session or a command line. |
+| `< <(tidelock ... &)` | process 1 | A parent in another session is a foster parent. The command watches the older processes of its job, or else of its session. |
+| an argument such as `/dev/fd/2` | the program's parent too | That file must be a pipe that the grant passes through. |
+
+The last row also ends a loss: `$(head -1 < <(tidelock ... | head -1))` gave up its lease under a running script.
+
+**What no fix can close.** In each row the command sees the same, and the right answers are opposite. It keeps the lease.
+
+| the lease should pass on | the lease must stay |
+|---|---|
+| A program outside the command's PID namespace is killed, which closes the pipe. | That program reads the grant, closes the pipe, and works on. |
+| A runner kills the shell that passed its output to the command, and closes the pipe. | The runner has read the grant, closed the pipe and works on, and that shell has died. |
+
+The time between the grant and the closing would often tell them apart, but a script that stalled there would lose its lease.
+
+**Cost.** Under another user, a program that a shell started looks like `head` in `$(head -1 < <(...))`, so the lease lasts as long as that shell. A shell of the first user that only waits for `su` looks like the script, and keeps the lease for ever.
+`run` has none of these limits.
+
+**Tests.** `test_a_holder_ends_with_…` and `test_a_holder_under_another_user…` in `holders_test.py`. `test_a_holder_in_its_own_pid_namespace…` is expected to fail.

@@ -15,8 +15,6 @@
 | `< <(tidelock ... &)` | process 1 | A parent in another session is a foster parent. The command watches the older processes of its job, or else of its session. |
 | an argument such as `/dev/fd/2` | the program's parent too | That file must be a pipe that the grant passes through. |
 
-The last row also ends a loss: `$(head -1 < <(tidelock ... | head -1))` gave up its lease under a running script.
-
 **What no fix can close.** In each row the command sees the same, and the right answers are opposite. It keeps the lease.
 
 | the lease should pass on | the lease must stay |

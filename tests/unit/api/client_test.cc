@@ -103,6 +103,21 @@ TEST_F(Api, ASavedHandleGivesNobodyElseABeliefWhileItsHolderRuns) {
   EXPECT_TRUE(lease.safe());
 }
 
+TEST(FinalizedApi, ALeaseIsReleasedIfItWasRevokedBeforeItsHandOff) {
+  testing::LoopbackService service(/*finalized=*/true);
+  Client ada({.config_file = service.config_file});
+  Client bob({.config_file = service.config_file});
+  for (const bool destroyed_first : {false, true}) {
+    std::optional lease = ada.acquire("printer", {.ttl = 1h, .wait = 1min}).wait().value();
+    ASSERT_EQ(bob.revoke("printer").wait()->holders, 1);
+    Pending<HandedOff> hand_off = lease->hand_off();
+    if (destroyed_first) lease.reset();
+    EXPECT_EQ(hand_off.wait().failure().code, Code::kRevoked);
+    lease.reset();
+    ASSERT_TRUE(bob.acquire("printer", {.wait = 1min}).wait());
+  }
+}
+
 TEST_F(Api, ALeaseIsReleasedIfItsTransferFails) {
   for (const bool destroyed_first : {false, true}) {
     std::optional lease = ada.acquire("printer", {.ttl = 1h, .wait = 1min}).wait().value();

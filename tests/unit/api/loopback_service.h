@@ -18,7 +18,8 @@ namespace tidelock::testing {
 
 class LoopbackService {
  public:
-  LoopbackService() {
+  explicit LoopbackService(bool finalized = false) {
+    if (finalized) service_.finalize_upgrade();
     std::filesystem::create_directories(folder);
     config::Config config = config::on_one_machine(folder, net::Address::resolve("127.0.0.1:1"));
     config.sequencers[0].client_address = socket_.address();

@@ -10,4 +10,6 @@ Java's `release()` after a failed `transfer()` did nothing, where 0.3.0 released
 **Fix.** Nobody can adopt a revoked lease, so the end of its scope releases it. After other failures a successor can still adopt, so only the program releases.
 Java now allows that after a failed transfer or a refused hand-off, as C++ does. That costs nothing.
 
-**Tests.** `ALeaseIsReleasedIfItWasRevokedBeforeItsHandOff`; `test_a_block_releases_a_lease_that_was_revoked…` and its asyncio twin; `KeepingTest.aLeaseWhose…`.
+**What failed.** The same change did nothing for an asyncio block, and was undone. Such a block hears of the revocation, and after a doubt it keeps its name on purpose.
+
+**Tests.** `ALeaseIsReleasedIfItWasRevokedBeforeItsHandOff`; `test_a_block_releases_a_lease_that_was_revoked…`; `KeepingTest.aLeaseWhose…`.

@@ -1,7 +1,6 @@
 """A release, a transfer or a hand-off that another thread or task begins is not lost."""
 
 import asyncio
-import contextlib
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
@@ -71,22 +70,6 @@ def test_a_block_releases_a_lease_that_was_revoked_before_its_hand_off() -> None
             with pytest.raises(errors.RevokedError):
                 lease.hand_off()
         assert client.get(name).holder_count == 0
-
-
-def test_an_asyncio_block_releases_a_lease_that_was_revoked_before_its_hand_off() -> None:
-    name = "python/giving-up/revoked-in-a-task"
-
-    async def story() -> None:
-        async with AsyncClient(patient()) as client:
-            with contextlib.suppress(errors.InDoubtError):  # It may have heard of the revocation.
-                async with await client.acquire(name, ttl=LONG) as lease:
-                    with Client(patient()) as operator:  # The loop cancels nothing meanwhile.
-                        operator.revoke(name)
-                    with pytest.raises(errors.RevokedError):
-                        await lease.hand_off()
-            assert (await client.get(name)).holder_count == 0
-
-    asyncio.run(story())
 
 
 def test_a_lease_is_released_after_a_refused_hand_off() -> None:

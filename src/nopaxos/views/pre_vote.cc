@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
+
+#include "nopaxos/views/trust_count.h"
 
 namespace tidelock::nopaxos {
 namespace {
@@ -13,7 +16,15 @@ bool is_ready(const Suspicion& suspicion) {
 }  // namespace
 
 void PreVote::record(ReplicaIndex from, const Suspicion& suspicion) {
-  heard_[from] = {suspicion, context_.now(), /*since_last_view=*/true};
+  Heard& heard = heard_[from];
+  if (!heard.since_last_view) {
+    heard = {.since_last_view = true};
+  } else if (suspicion.incarnation != heard.suspicion.incarnation) {
+    heard.takes_turns = suspicion.incarnation == heard.displaced.incarnation;
+    heard.displaced = heard.suspicion;
+  }
+  heard.suspicion = suspicion;
+  heard.at = context_.now();
 }
 
 std::optional<ViewNumber> PreVote::advance(const Suspicion& own, Duration delay) {
@@ -73,7 +84,7 @@ void PreVote::forget_trust() {
 }
 
 // A peer falls silent while it answers a candidate, so its last word counts, however old.
-TrustCount PreVote::count_last_words(Trust own, bool unheard_are_lost) const {
+bool PreVote::has_heard_a_quorum(Trust own) const {
   const Membership& group = context_.newest_group();
   TrustCount tally;
   const auto count = [&](ReplicaIndex place, Trust trust, Incarnation process) {
@@ -82,22 +93,17 @@ TrustCount PreVote::count_last_words(Trust own, bool unheard_are_lost) const {
   count(context_.self, own, context_.incarnation);
   context_.for_each_peer([&](ReplicaIndex peer) {
     const Heard& heard = heard_[peer];
-    if (heard.since_last_view) {
-      count(peer, heard.suspicion.trust, heard.suspicion.incarnation);
-    } else if (unheard_are_lost) {
-      count(peer, Trust::kLost, {});
-    }
+    // A replaced machine speaks for its old place too, and must not drown out its successor.
+    const auto worth = [&](const Suspicion& word) {
+      return std::tuple(word.trust != Trust::kLost, word.trust == Trust::kVerified,
+                        context_.trusted_disk(peer).incarnation == word.incarnation);
+    };
+    const Suspicion& word = heard.takes_turns
+                                ? std::ranges::max(heard.suspicion, heard.displaced, {}, worth)
+                                : heard.suspicion;
+    count(peer, heard.since_last_view ? word.trust : Trust::kLost, word.incarnation);
   });
-  return tally;
-}
-
-bool PreVote::shows_need_of_order(Trust own) const {
-  return count_last_words(own, /*unheard_are_lost=*/false).needs_order(context_.newest_group());
-}
-
-bool PreVote::rules_out_need_of_order() const {
-  return count_last_words(Trust::kLost, /*unheard_are_lost=*/true)
-      .is_quorum(context_.newest_group());
+  return tally.is_quorum(group);
 }
 
 std::vector<ReplicaIndex> PreVote::absent() const {

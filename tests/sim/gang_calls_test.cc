@@ -1,11 +1,15 @@
 // A call for a gang is busy only if the service met an obstacle, and undoes no other call's work.
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
 
 class GangCalls : public testing::Test {
  protected:
+  explicit GangCalls(nopaxos::ClusterVersion version = nopaxos::kLatestVersion)
+      : cluster({.version = version}) {}
+
   static std::vector<Bytes> members(std::size_t count) {
     std::vector<Bytes> names(count);
     for (std::size_t i = 0; i < count; ++i) names[i] = fmt::format("{}{}", kMemberPrefix, i);
@@ -13,7 +17,7 @@ class GangCalls : public testing::Test {
   }
 
   // A call with a short wait is followed by `retrier`'s with a long one, and then by a rival.
-  void expect_the_retry_to_keep_its_turn(ClientHost& retrier) {
+  bool retry_keeps_its_turn(ClientHost& retrier) {
     ClientHost& bob = cluster.add_client();
     const std::vector<Bytes> names = members(3);
     const CallPtr obstacle = cluster.await(bob.acquire(names[0], {.ttl = 1min}));
@@ -25,8 +29,8 @@ class GangCalls : public testing::Test {
     EXPECT_TRUE(cluster.await(first)->as<leases::Busy>());
     cluster.run_for(1s);
     bob.release(obstacle->holding());
-    EXPECT_TRUE(cluster.await(retry)->gang);
-    EXPECT_FALSE(rival->granted());
+    cluster.run_until("one has the name", [&] { return retry->ended() || rival->granted(); });
+    return retry->gang && !rival->granted();
   }
 
   Cluster cluster;
@@ -66,11 +70,23 @@ TEST_F(GangCalls, OneThatMayWaitOutlastsItsTimeoutsAfterAnyRequest) {
 }
 
 TEST_F(GangCalls, TheEndOfOnesWaitLeavesTheSameClientsRetryInLine) {
-  expect_the_retry_to_keep_its_turn(ada);
+  EXPECT_TRUE(retry_keeps_its_turn(ada));
 }
 
 TEST_F(GangCalls, TheEndOfOnesWaitLeavesAnotherClientsRetryInLine) {
-  expect_the_retry_to_keep_its_turn(cluster.add_client());
+  EXPECT_TRUE(retry_keeps_its_turn(cluster.add_client()));
+}
+
+struct GangCallsAtVersion2 : GangCalls {
+  GangCallsAtVersion2() : GangCalls(nopaxos::kVersion2) {}
+};
+
+TEST_F(GangCallsAtVersion2, TheEndOfOnesWaitLeavesTheSameClientsRetryInLine) {
+  EXPECT_TRUE(retry_keeps_its_turn(ada));
+}
+
+TEST_F(GangCallsAtVersion2, AnotherClientsRetryKeepsItsTurn) {
+  KNOWN_ISSUE(retry_keeps_its_turn(cluster.add_client()));
 }
 
 TEST_F(GangCalls, APatientOneWaitsThoughItTookOverFromAnImpatientOne) {

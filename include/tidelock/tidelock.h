@@ -213,9 +213,9 @@ tidelock_lease* tidelock_take_lease(tidelock_call* call, size_t index);
 bool tidelock_take_ticket(tidelock_call* call, tidelock_handle* ticket);
 
 /* Frees the call, whether or not it has ended. A waiter leaves the line, and any lease or ticket
- * that was not taken is released, now or when it arrives. But the lease of an adoption or a
- * redemption is kept for a retry of that call, and so is the ticket of a transfer whose result you
- * had not seen. Any other write goes ahead. */
+ * that was not taken is released, now or when it arrives. But an adopted lease is kept for a retry
+ * of that call, and so is what a redemption or a transfer won if you had not seen its
+ * result. Any other write goes ahead. */
 void tidelock_call_free(tidelock_call* call);
 
 /* ---- Event loops ---- */

@@ -9,6 +9,7 @@ A redemption and a transfer did the same, also after `unknown`, and so did a gra
 
 **Fix.** A client keeps such a write and its result (`Unclaimed`, in C++, Go and Java). A retry that is told `gone` takes it over, and believes from the first write's send.
 If the first write is still unresolved, that answer waits for it. Java keeps the idempotency key instead. Only one retry gets the result, so two adopters never both succeed (O7).
+A C program that has seen the result of a redemption or a transfer, and frees the call without taking it, still releases it.
 
 **Rejected.** Only leaving out the release: the retry is still told `gone`, and the rival gets in one TTL later.
 Deriving the new secret from the old handle, so that any process could go on: a retry and a second adopter would then send the same bytes, and one must get the lease while the other must not.

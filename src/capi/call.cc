@@ -262,11 +262,14 @@ bool tidelock_call::has_winnings() {
 void tidelock_call::free() {
   if (engine_->inherited()) return;
   const Pointer last = std::move(programs_share_);
-  // A program that knows of its ticket, and leaves it, has not cancelled the call but declined it.
-  if (const std::optional ticket = is_seen_ && stop_ ? take_ticket() : std::nullopt) {
-    std::ignore = api::release(*engine_, api::to_wire(*ticket));
+  if (!stop_) return;
+  // A program that has seen the result, and takes nothing, has declined what the call won.
+  if (is_seen_ && may_be_declined_) {
+    if (const auto ticket = take_ticket())
+      std::ignore = api::release(*engine_, api::to_wire(*ticket));
+  } else if (!ended() || has_winnings()) {
+    engine_->post(std::move(stop_));
   }
-  if (stop_ && (!ended() || has_winnings())) engine_->post(std::move(stop_));
 }
 
 const tidelock_result* tidelock_wait(tidelock_call* call, int64_t timeout_ms) {

@@ -69,10 +69,11 @@ struct tidelock_call {  // NOLINT(readability-identifier-naming)
     result ? keep(std::move(result).value()) : keep(result.failure());
     announce();
   }
-  // `stop` runs on the engine's core if the program frees the call before it has ended, or without
-  // taking its lease or its ticket.
+  // `stop` runs on the engine's core if the program frees the call before it has ended, or with a
+  // lease or a ticket that it has neither taken nor declined.
   void when_abandoned(tidelock::api::Engine::Job stop) { stop_ = std::move(stop); }
   [[nodiscard]] std::shared_ptr<tidelock::api::Waiting> stopper();  // It is stopped in that case.
+  void forbid_declining() { may_be_declined_ = false; }
 
   // For the program.
   [[nodiscard]] const tidelock_result* wait(std::int64_t timeout_ms);
@@ -118,6 +119,7 @@ struct tidelock_call {  // NOLINT(readability-identifier-naming)
   Pointer programs_share_;
   tidelock::api::Engine::Job stop_;
   std::atomic<std::uint32_t> progress_ = 0;
+  bool may_be_declined_ = true;
   std::atomic<bool> is_seen_ = false;             // The program has been shown the result.
   std::shared_ptr<tidelock::capi::Queue> queue_;  // Set before kHasQueue.
   std::uint64_t tag_ = 0;

@@ -198,6 +198,7 @@ tidelock_call* tidelock_redeem(tidelock_client* client, tidelock_handle ticket,
 tidelock_call* tidelock_adopt(tidelock_client* client, tidelock_handle saved,
                               const tidelock_terms* terms) {
   return capi::claim_with(*client, terms, [&](LeaseOptions options, tidelock_call& call) {
+    call.forbid_declining();  // A release would let a rival in.
     return api::adopt(*client->engine, capi::from_c(saved),
                       {.auto_renew = options.auto_renew, .if_held = std::move(options.if_held)},
                       call.stopper());

@@ -96,3 +96,13 @@ def test_a_clean_up_after_a_cancellation_can_wait(name: str) -> None:
                 assert await (await client.watch(name)).next(wait=0.3) == []
 
     asyncio.run(story())
+
+
+def test_an_interrupted_adoption_is_kept_for_its_retry(name: str) -> None:
+    with Client(patient()) as client:
+        old = client.acquire(name, ttl=LONG)
+        old.hand_off()
+        _interrupt(lambda: client.adopt(old.handle))
+        with client.adopt(old.handle) as lease:
+            lease.renew()
+            assert lease.token == old.token

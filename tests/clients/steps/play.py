@@ -6,18 +6,21 @@ import os
 import re
 import sys
 import tempfile
+import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from callers import KINDS, TIMEOUT, Caller
+from callers import KINDS, TIMEOUT, TTL, Caller
 from link import Link
 from scenes import ADOPTED_TTL, PATIENCE, SCENES, Scene, eventually
 from tidelock import Client, Config, Handle
 
 AT_ONCE = 32  # Nearly all of a situation's time is spent waiting.
+# A JVM's start takes a second of CPU, so many at once would starve the situations under way.
+STARTING = threading.Semaphore(3)
 SILENCE = "unknown", "not_executed"
 CLUSTER = dataclasses.replace(Config.load(os.environ["TIDELOCK_CONFIG"]), retry_for=60)
 
@@ -38,12 +41,17 @@ class Play:
     def __init__(self, situation: Situation, scene: Scene, caller: Caller, link: Link) -> None:
         self.situation, self.scene, self.caller, self.link = situation, scene, caller, link
 
-    def run(self) -> None:
+    def warm_up(self) -> Handle:
+        """The caller connects and gets a lease of its own, before any lease's time matters."""
+        self.begin(
+            ["wait", self.scene.name if self.scene.needs_own_lease else f"{self.scene.name}-own"]
+        )
+        own = self.expect("ok", self.definite(self.caller.answers.get(timeout=TTL).split()))
+        assert own
+        return own
+
+    def run(self, own: Handle) -> None:
         situation, scene = self.situation, self.scene
-        own = None
-        if scene.needs_own_lease:
-            self.begin(["wait", scene.name])
-            own = self.expect("ok", self.definite(self.answer()))
         words = scene.set_up(own)
         self.link.cut_once(lambda: scene.has_run(situation.step))
         self.begin(words)
@@ -129,7 +137,10 @@ def play(situation: Situation, kind: str, holder: Client, rival: Client) -> bool
                 f'proxies = [{{ client_address = "{link.address}" }}]\n'
             )
             scene = SCENES[situation.call](holder, rival)
-            Play(situation, scene, KINDS[kind].make(config, stack), link).run()
+            with STARTING:
+                one = Play(situation, scene, KINDS[kind].make(config, stack), link)
+                own = one.warm_up()
+            one.run(own)
     except Exception as error:
         why = error if isinstance(error, AssertionError) and error.args else traceback.format_exc()
         print(f"FAILED {title(situation, kind)}: {why}", flush=True)

@@ -31,7 +31,7 @@ class Scene:
         self.name = self.contested = secrets.token_hex(8)
         self.rival_got_in = threading.Event()
 
-    def set_up(self, own: Handle | None) -> list[str]:
+    def set_up(self, own: Handle) -> list[str]:
         """Gives the call."""
         raise NotImplementedError
 
@@ -77,13 +77,13 @@ class Scene:
 class Wait(Scene):
     queues = True
 
-    def set_up(self, own: Handle | None) -> list[str]:
+    def set_up(self, own: Handle) -> list[str]:
         self.hold()
         return ["wait", self.name]
 
 
 class Preempt(Wait):
-    def set_up(self, own: Handle | None) -> list[str]:
+    def set_up(self, own: Handle) -> list[str]:
         return ["preempt", self.name, str(self.hold().token)]
 
     def retry_is_in_line(self) -> bool:
@@ -91,12 +91,12 @@ class Preempt(Wait):
 
 
 class Adopt(Scene):
-    def set_up(self, own: Handle | None) -> list[str]:
+    def set_up(self, own: Handle) -> list[str]:
         return ["adopt", self.hold(ADOPTED_TTL).text()]
 
 
 class Succeed(Scene):
-    def set_up(self, own: Handle | None) -> list[str]:
+    def set_up(self, own: Handle) -> list[str]:
         self.client.hand_off(self.hold())
         return ["adopt", self.old.text()]
 
@@ -108,15 +108,14 @@ class Succeed(Scene):
 
 
 class Redeem(Scene):
-    def set_up(self, own: Handle | None) -> list[str]:
+    def set_up(self, own: Handle) -> list[str]:
         return ["redeem", self.client.transfer(self.hold()).text()]
 
 
 class Transfer(Scene):
     needs_own_lease = True
 
-    def set_up(self, own: Handle | None) -> list[str]:
-        assert own
+    def set_up(self, own: Handle) -> list[str]:
         self.old = own
         return ["transfer"]
 
@@ -125,7 +124,7 @@ class Transfer(Scene):
 
 
 class HandOff(Transfer):
-    def set_up(self, own: Handle | None) -> list[str]:
+    def set_up(self, own: Handle) -> list[str]:
         super().set_up(own)
         return ["hand-off"]
 
@@ -142,7 +141,7 @@ class HandOff(Transfer):
 class FreeGang(Scene):
     needs_own_lease = True
 
-    def set_up(self, own: Handle | None) -> list[str]:
+    def set_up(self, own: Handle) -> list[str]:
         # They fit one request, so the gang is queued at one moment.
         self.members = [f"{self.name}/{index:02}" for index in range(20)]
         self.contested = self.members[0]
@@ -164,7 +163,7 @@ class FreeGang(Scene):
 class Gang(FreeGang):
     queues = True
 
-    def set_up(self, own: Handle | None) -> list[str]:
+    def set_up(self, own: Handle) -> list[str]:
         super().set_up(own)
         self.hold()
         return ["gang", *self.members]

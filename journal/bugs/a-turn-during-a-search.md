@@ -1,6 +1,6 @@
 # A waiter's turn passes while it searches for a frontend
 
-**Found by:** an independent tester of the promises, at 7e52f1d, in all three libraries. **Still open.**
+**Found by:** an independent tester of the promises, at 7e52f1d, in all three libraries. [Later work](an-outage-that-ended-too-early.md) mended the turn after an outage.
 
 **How it showed.** Clients could reach only three proxies. The network was out for 3 to 4 s, one proxy stayed dead, and dead holders' leases ended just afterwards.
 Of 168 live first waiters, 28 were passed over for the second (D6, P8a). With every address working, none of 96 was.

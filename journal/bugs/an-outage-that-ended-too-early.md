@@ -1,0 +1,13 @@
+# Lease time ran before the holders were back
+
+**Who found it.** A run on separate machines, an independent test under stress, and [a test of the promises](a-turn-during-a-search.md).
+
+**How it showed.** After a power cut, leases that were renewed by hand with a second or less left were gone (P7c, P5d): 2 to 83 of 4,200 if half of the proxies started late, and a few under heavy load. A first waiter lost its turn in the same way.
+
+**Cause.** Lease time ran as soon as half of the proxies served. Holders were then still trying the dead ones, at 180 ms each, or waiting in the backlog of one proxy, which the others outvoted.
+
+**Fix.** [An outage lasts until the holders are back](../what-lease-time-counts.md). `Recovery` keeps the clock stopped until no frontend is late, and, if most frontends were gone, until a search has passed every address that may be dead.
+
+**Cost.** After a power cut, or an outage of most proxies, handovers are 0.4 to 1.8 s later. A frontend that stays late after any outage of a second makes that up to 10 s. Reads go through the log for up to 640 ms of a session that begins so.
+
+**Test.** `WholeOutage.ALateRenewal…`, `ProxyOutage.AFirstWaiterThatStillSearches…`, `WholeOutage.OfTheReplicas…` and `WholeOutage.TwentyPowerCuts…`. At 3615f92 each of those twenty lost about 700 of 1,200 leases.

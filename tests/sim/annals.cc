@@ -98,7 +98,12 @@ void Annals::on_lease(const Lease& lease) const {
               "a cordon that is shown is in force", holder);
       continue;
     }
-    const auto found = stakes_.find(holder.token);
+    // A gang's member lasts as long as the lease whose name is its value.
+    const bool is_member =
+        lease.name.starts_with(kMemberPrefix) && !outside_gangs_.contains(holder.token);
+    const auto gangs = is_member ? by_name_.find(holder.value) : by_name_.end();
+    const bool has_lease = gangs != by_name_.end() && !gangs->second.empty();
+    const auto found = stakes_.find(has_lease ? *gangs->second.rbegin() : holder.token);
     require(found != stakes_.end() &&
                 std::chrono::ceil<Millis>(found->second.deadline - now_) == holder.remaining,
             "a lease lasts for its TTL from the last request that named it", holder);

@@ -47,6 +47,8 @@ TEST(GangsInLine, ANameIsNotBusyOnceItsGangsHaveEnded) {
   cluster.await(ada.acquire_gang(holder->holding(), names, {}));
   ada.acquire_gang(waiter->holding(), names, {.wait = 10s});
   cluster.run_for(1s);
+  const CallPtr member = cluster.await(bob.read(leases::Get{names.back()}));
+  ASSERT_EQ(member->as<leases::Lease>()->holder_count, 1);
   cluster.await(ada.release(holder->holding()));
   cluster.await(ada.release(waiter->holding()));
   EXPECT_TRUE(cluster.await(bob.acquire(names.back(), {}))->as<leases::Granted>());

@@ -35,6 +35,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [running-fingerprints](running-fingerprints.md): replicas hash a few rows as time passes, and one that a majority contradicts stops.
 - [reports-in-protobuf](reports-in-protobuf.md): orders and reports that other releases can read.
 - [golden-files](golden-files.md): how a release's formats and answers are pinned, and how we know that the pins hold.
+- [cluster-version-3](cluster-version-3.md): how an upgrade from version 2 is finalized, and why old frontends go on serving.
 
 ## Speed
 
@@ -138,6 +139,8 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [cordons-and-preemption](cordons-and-preemption.md): cordons, reservations, conditions and new events, at no cost to other leases or to old clients.
 - [who-and-when](who-and-when.md): each holder's principal, host and date in eight bytes, and a trail that says who held a name.
 - [gangs](gangs.md): thousands of names that follow one lease, and wait without deadlock.
+- [what-lease-time-counts](what-lease-time-counts.md): the rule for lease time, three that lost, and where P7 and P8 conflict.
+- [causes-decide](causes-decide.md): how gangs join their lines at once, take turns, and date the changes that they put off.
 
 ## Security
 

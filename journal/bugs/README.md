@@ -86,6 +86,36 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [upkeep-behind-a-backlog](upkeep-behind-a-backlog.md): a backlog cost gangs their places, and let rivals into adoptions.
 - [go-called-silence-busy](go-called-silence-busy.md): Go said that a gang of unused names was busy.
 - [a-shielded-wait-for-lost-its-late-job](a-shielded-wait-for-lost-its-late-job.md): a Python clean-up job under a shielded `wait_for` never ran.
+- [a-gang-of-free-names-was-busy](a-gang-of-free-names-was-busy.md): a gang of free names was called busy.
+- [a-granted-gang-was-unknown-after-an-outage](a-granted-gang-was-unknown-after-an-outage.md): a granted gang was unknown after an outage.
+- [a-cancelled-adoption-was-released](a-cancelled-adoption-was-released.md): a cancelled adoption, redemption or transfer was released.
+- [a-preemptor-met-its-cancelled-place](a-preemptor-met-its-cancelled-place.md): a preemptor met its own cancelled place.
+- [an-endless-wait-went-by-the-file](an-endless-wait-went-by-the-file.md): an endless wait went by the client's file.
+
+## Lease rules and the trail
+
+- [a-preemptor-beside-its-victim](a-preemptor-beside-its-victim.md): a preemptor of a semaphore was granted while its victim still believed.
+- [a-token-and-a-kept-name](a-token-and-a-kept-name.md): `preempt` with a token was busy for a name that nobody held.
+- [a-dead-keys-reservation](a-dead-keys-reservation.md): a revoked key's preemptor kept a free name for 31 s.
+- [a-refused-preemption-replayed](a-refused-preemption-replayed.md): the retry of a refused preemption said `unknown`.
+- [a-fast-clock-refused-others-keys](a-fast-clock-refused-others-keys.md): one fast clock had other callers' idempotency keys refused.
+- [a-grant-above-a-lowered-quota](a-grant-above-a-lowered-quota.md): a waiter was granted a TTL above a lowered `--max-ttl`.
+- [a-principal-named-operator](a-principal-named-operator.md): a principal named `operator` passed for the cluster key.
+- [actions-were-pushed-out](actions-were-pushed-out.md): a principal pushed the operator's actions out of the record.
+- [an-action-lost-its-admin-right](an-action-lost-its-admin-right.md): the trail cut an admin right off an action.
+- [a-gap-before-the-first-action](a-gap-before-the-first-action.md): a recorder that had seen no action marked no gap.
+- [results-left-by-a-stream](results-left-by-a-stream.md): an idle client kept a stream's last 1,920 results.
+- [an-evicted-clients-unknown-grant](an-evicted-clients-unknown-grant.md): an evicted client never gave back what an unknown call had won (partly open).
+- [the-largest-conditional-acquire-all](the-largest-conditional-acquire-all.md): the largest `acquire_all` is refused if it has a condition (open).
+- [a-later-waiter-passed-a-gang](a-later-waiter-passed-a-gang.md): a gang joined its lines late, and ranked by that moment.
+- [one-queue-for-all-gangs](one-queue-for-all-gangs.md): one principal's adoptions delayed every other's gangs by seconds.
+- [ended-gangs-kept-names-busy](ended-gangs-kept-names-busy.md): a free name was busy after its gangs had ended, or been handed off.
+- [a-synced-mirror-showed-a-released-gang](a-synced-mirror-showed-a-released-gang.md): a sync and the trail did not wait for members' changes.
+- [members-named-the-wrong-actor](members-named-the-wrong-actor.md): a member's change named the holder, whoever had caused it.
+- [revocations-that-nobody-saw](revocations-that-nobody-saw.md): a revoked gang's members, and sharers that released at once, never showed as revoked.
+- [a-cleared-line-kept-its-gang](a-cleared-line-kept-its-gang.md): `revoke --waiters` spent its count on waiters that had joined again.
+- [gangs-were-counted-loosely](gangs-were-counted-loosely.md): limits miscounted gangs, and a retry did not take one over.
+- [a-trail-went-on-from-an-unsynced-file](a-trail-went-on-from-an-unsynced-file.md): a crash and then a power cut left an unmarked hole in the trail.
 
 ## Gateway and Java
 
@@ -116,6 +146,13 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [an-idle-joiner-got-no-notice](an-idle-joiner-got-no-notice.md): after a failover, HTTP waiters lost their turns.
 - [javas-handshakes-piled-up](javas-handshakes-piled-up.md): a short pause of a gateway cost Java its leases over TLS.
 - [a-java-wait-ended-too-late](a-java-wait-ended-too-late.md): a Java wait of ten minutes ended as `too_late` after 15 s.
+- [javas-waits-starved-its-renewals](javas-waits-starved-its-renewals.md): over TLS, a Java client's waits ended its leases.
+- [javas-steps-on-dead-connections](javas-steps-on-dead-connections.md): dead connections cost Java an adoption, a hand-off or a transfer.
+- [java-needed-every-lookup](java-needed-every-lookup.md): failing name lookups ended Java's leases.
+- [a-java-watch-failed-at-a-graces-end](a-java-watch-failed-at-a-graces-end.md): a Java watch failed when a rotated key's grace ended.
+- [a-full-heap-ended-a-java-client](a-full-heap-ended-a-java-client.md): a full heap ended a Java client for good.
+- [no-release-after-a-failed-hand-off](no-release-after-a-failed-hand-off.md): a lease that could not be passed on was not released.
+- [a-holder-outlived-its-program](a-holder-outlived-its-program.md): `--hold` renewed for ever after its program was killed.
 
 ## Disks and histories
 
@@ -247,6 +284,15 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-loss-with-long-names](a-loss-with-long-names.md): `accept-loss` aborted.
 - [spares-across-releases](spares-across-releases.md): a spare that changed release left a dead voter, and a rotation waited for ever.
 - [closed-ports-that-seemed-silent](closed-ports-that-seemed-silent.md): `restore` refused though every old server had stopped.
+- [a-disk-of-a-later-version](a-disk-of-a-later-version.md): `init --replica` made a disk that the cluster's release refused.
+- [a-key-for-the-mark-of-a-suspension](a-key-for-the-mark-of-a-suspension.md): a key that 0.2.0 wrote for a suspended principal worked.
+- [a-roll-back-revived-a-key](a-roll-back-revived-a-key.md): the `accept-loss` of 0.2.0 knew nothing of a later release's revocations.
+- [records-that-were-stray-or-unread](records-that-were-stray-or-unread.md): a refused raise left a record of the longest TTL, and `init` read none.
+- [a-replaced-machine-that-stopped-elections](a-replaced-machine-that-stopped-elections.md): its pre-vote passed for its successor's.
+- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` dropped the end of the log.
+- [a-proxy-that-the-spare-could-not-ask](a-proxy-that-the-spare-could-not-ask.md): a spare never acted after `add-proxy`.
+- [a-restore-that-guessed-a-limit](a-restore-that-guessed-a-limit.md): it undid a `set-limit`; and a stopped backup left its draft.
+- [files-and-the-logged-members](files-and-the-logged-members.md): a spare's zone and address, a running monitor, and the founders' names.
 
 ## Flow control and lease time
 
@@ -283,6 +329,10 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-bad-wait-queued](a-bad-wait-queued.md): in Go and Python, a wait with a bad TTL ended as busy.
 - [a-burst-that-kept-being-lost](a-burst-that-kept-being-lost.md): a proxy repeats a datagram that is too large for its link, and other calls are lost with it. Open.
 - [a-reserve-full-of-busy-answers](a-reserve-full-of-busy-answers.md): at `--max-results`, a holder's own "busy" answers left no room for its renewals.
+- [an-outage-that-ended-too-early](an-outage-that-ended-too-early.md): after a power cut, lease time ran while holders searched or queued.
+- [a-wrong-mtu-stopped-lease-time](a-wrong-mtu-stopped-lease-time.md): one large call kept every dead holder's lease.
+- [false-alarms-of-lease-time](false-alarms-of-lease-time.md): drained proxies, slow syncs, a blinking link and short pauses delayed every handover.
+- [an-outage-used-up-a-grace](an-outage-used-up-a-grace.md): an old key's grace ran while nobody could use it.
 
 ## Tests
 

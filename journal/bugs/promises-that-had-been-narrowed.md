@@ -7,7 +7,7 @@ The list lacked 88 promises that other documents make. Several documents contrad
 
 **Cause.** Nothing compared the lists with each other, or with the tests.
 
-**Fix.** A4 names its four mistakes itself, and the seventh promise has its words back. `docs/promises.md` has the missing lines, as N1 to N88. Of those, N36 was changed, since it stated [a bug](a-holder-behind-head.md).
+**Fix.** A4 names its four mistakes itself, and the seventh promise has its words back. D80 has lost its added assumption, since a late save already breaks the one that it had. `docs/promises.md` has the missing lines, as N1 to N88. Of those, N36 was changed, since it stated [a bug](a-holder-behind-head.md).
 
 `tidelock list` was said to break P2a, because it scans. It prints no page's bounds, and a page of `list` also ends wherever a piece is lost. Either way each name is read at some moment while the command runs, so the command stays as it is.
 

@@ -11,4 +11,6 @@ That applies from cluster version 3 on; see [the design](../causes-decide.md).
 
 **Test.** `DeferredChanges.AMembersReleaseNames…`, `…EachChangeOfAMember…`.
 
-**Cost.** Up to 16 causes in a gang's row. A new member names the host that confirmed the gang, and not the one that acquired its lease.
+**Cost.** Up to 16 causes in a gang's row.
+
+**A fault of that fix.** A new member first named the host that confirmed the gang. Through a gateway that was the gateway alone, which `gateway.api` caught. Members again have their lease's host.

@@ -41,6 +41,8 @@ Result Registrar::gang_step(const Applicant& who, const GangStep& request) {
     gangs_.change(*gang, [&](Gang& heard) { heard.lapses_at = now_ + kGangSilence; });
     if (cancels) gangs_.end(*gang, GangEnding::kLapsed);
   }
+  // Members have their lease's host, since a gateway's steps do not say for whom they are sent.
+  const Witness::Acting acting(witness_, lease->owner, lease->provenance.host());
   if (const auto* add = std::get_if<GangStep::Add>(&request.step)) return add_members(*gang, *add);
   return cancels ? advance_gang(*gang) : confirm_gang(*gang);
 }

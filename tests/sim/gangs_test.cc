@@ -54,7 +54,32 @@ TEST(GangsInLine, ANameIsNotBusyOnceItsGangsHaveEnded) {
   EXPECT_TRUE(cluster.await(bob.acquire(names.back(), {}))->as<leases::Granted>());
 }
 
-// Loss mixes their parts, so each comes first in some of the lines.
+TEST(GangsInLine, TwoThatEachComeFirstToSomeNamesDoNotDeadlock) {
+  using leases::GangStep;
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client();
+  leases::GangPlan plan;
+  ASSERT_FALSE(plan_gang(every_member(15), plan));
+  ASSERT_EQ(plan.parts.size(), 2);
+  const CallPtr early = cluster.await(ada.acquire("early", {.ttl = 1h}));
+  const CallPtr late = cluster.await(ada.acquire("late", {.ttl = 1h}));
+  const auto send = [&](const CallPtr& lease, decltype(GangStep::step) step) {
+    const GangStep request{lease->holding().handle(), plan.digest, std::move(step)};
+    return cluster.await(ada.write(request))->as<leases::GangState>()->stage;
+  };
+  for (const CallPtr& lease : {early, late}) send(lease, GangStep::Begin{plan.size, 10s});
+  send(late, plan.parts[0]);
+  send(early, plan.parts[1]);
+  send(late, plan.parts[1]);
+  send(early, plan.parts[0]);
+  do {
+    cluster.run_for(100ms);
+    ASSERT_EQ(send(late, GangStep::Confirm{}), leases::GangStage::kWaiting);
+  } while (send(early, GangStep::Confirm{}) == leases::GangStage::kWaiting);
+  cluster.run_for(100ms);
+  EXPECT_EQ(send(early, GangStep::Confirm{}), leases::GangStage::kHeld);
+}
+
 TEST(GangsInLine, ThoseThatAskAtOnceAreNeverAllStuckOrAllBusy) {
   for (const leases::Millis wait : {0ms, 20'000ms}) {
     Cluster cluster;

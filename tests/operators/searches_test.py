@@ -12,9 +12,12 @@ BURST = 20  # The searches that a principal may make at once. The monitor has 16
 class Searches(Running):
     def begin_search(self, bearer: str) -> socket.socket:
         url = urllib.parse.urlsplit(self.url)
-        visitor = self.enterContext(socket.create_connection((url.hostname, url.port), timeout=60))
+        visitor = self.enterContext(
+            socket.create_connection((url.hostname, url.port), timeout=60)
+        )
         visitor.sendall(
-            f"GET /api/leases HTTP/1.1\r\nAuthorization: Bearer {bearer}\r\n\r\n".encode())
+            f"GET /api/leases HTTP/1.1\r\nAuthorization: Bearer {bearer}\r\n\r\n".encode()
+        )
         return visitor
 
     def slow_principal(self, name: str) -> str:
@@ -42,9 +45,15 @@ class Searches(Running):
         eventually(lambda: self.overtakes(slow, "api/leases", self.operator))
 
     def test_a_principal_uses_up_only_its_own_searches(self) -> None:
-        greedy, other = (self.principal(name, "--read", "") for name in ("greedy", "other"))
+        greedy, other = (
+            self.principal(name, "--read", "") for name in ("greedy", "other")
+        )
         for bearer in (self.operator, other):
-            eventually(lambda: any(b" 429 " in search.recv(100) for search in
-                                   [self.begin_search(greedy) for _ in range(2 * BURST)]))
+            eventually(
+                lambda: any(
+                    b" 429 " in search.recv(100)
+                    for search in [self.begin_search(greedy) for _ in range(2 * BURST)]
+                )
+            )
             for search in [self.begin_search(bearer) for _ in range(BURST)]:
                 self.assertNotIn(b" 429 ", search.recv(100))

@@ -31,7 +31,7 @@ struct BackupLabel {
 // A backup that has been read through, and found whole.
 struct Backup {
   BackupLabel label;
-  std::vector<seal::KeyId> key_ids;  // The cluster key's lineage.
+  std::vector<seal::KeyId> key_ids;            // The cluster key's lineage.
   std::optional<leases::Limits> first_limits;  // The file's. Backups have them from format 9 on.
   std::string checksum;
   std::uint64_t bytes = 0;

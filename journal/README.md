@@ -155,6 +155,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [behind-a-nat](behind-a-nat.md): a client that each sequencer knows by another address.
 - [where-limits-are-enforced](where-limits-are-enforced.md): rights in the lease machine, rates at the doors.
 - [cost-of-sealing](cost-of-sealing.md): what encryption and junk traffic cost.
+- [shared-limits](shared-limits.md): the pools, queues and rates that principals share, and which keep the one rule.
 
 ## Testing and measuring
 

@@ -228,6 +228,10 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [retired-calls-sank-renewals](retired-calls-sank-renewals.md): that fix dropped other holders' renewals with them.
 - [a-monitor-that-could-not-list](a-monitor-that-could-not-list.md): it served a revoked pass for as long as it reached no client port.
 - [old-passes-in-the-next-rotation](old-passes-in-the-next-rotation.md): a monitor on an old file forgot a retirement once the servers had a further key.
+- [an-old-key-file-blamed-valid-keys](an-old-key-file-blamed-valid-keys.md): a frontend took its file's word for which keys exist.
+- [searches-took-the-monitor](searches-took-the-monitor.md): one queue and one rate served all viewers and health checks.
+- [five-principals-filled-a-gateway](five-principals-filled-a-gateway.md): each took seven eighths of what was left.
+- [a-flood-of-hellos-from-one-host](a-flood-of-hellos-from-one-host.md): welcomes were not divided among a key's hosts.
 
 ## Failure detection
 

@@ -13,4 +13,4 @@
 
 **A wrong guess.** We expected a loss to keep the version with no change. But a disk of version 1, in a cluster whose members had since changed, was given the program's latest version. It now gets version 2, which is all that the change proves.
 
-**The tests** are `beside_release_0_3.py` and the trial `upgrade_under_schedulers`. A third of the simulator's plans begin at each version, and finalize under faults.
+**The tests** are `beside_release_0_3.py` and the trial `upgrade_under_schedulers`. The simulator's trial `version 2` finalizes under faults. At first a third of all its plans began there, which changed what the old seeds tested.

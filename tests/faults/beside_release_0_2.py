@@ -116,9 +116,9 @@ def ended_keys() -> None:
     verdict(codes == {"revoked": 2, "rotated": 2, "refused": 0}, f"with the first keys, get exited {codes}")
 
 
-def suspended_key() -> None:
+def suspended_key(old_frontends: bool = False) -> None:
     site = Site(program=OLD)
-    site.restart(site.servers())
+    site.restart(site.replicas if old_frontends else site.servers())
     empty_all_but_the_first(site)
     for replica in site.replicas[1:]:
         replica.start()
@@ -129,6 +129,6 @@ def suspended_key() -> None:
     verdict(code == 2, f"with the key that the old command wrote for a suspended principal, get exited {code}")
 
 
-{"ended-keys": ended_keys, "suspended-key": suspended_key,
+{"ended-keys": ended_keys, "suspended-key": suspended_key, "old-frontends": lambda: suspended_key(True),
  "unlisted-proxy": unlisted_proxy, "going-back": going_back, "early-holder": lambda: quiet_holder(True),
  "late-holder": lambda: quiet_holder(False), "refused-spare": refused_spare, "shared-file": shared_file}[sys.argv[1]]()

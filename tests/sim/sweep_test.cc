@@ -42,6 +42,15 @@ TEST(Sweep, EverySeedKeepsEveryPromiseAndEveryProbeFires) {
   EXPECT_THAT(result.silent_probes(), testing::IsEmpty());
 }
 
+TEST(Sweep, EveryPromiseIsKeptAtVersion2AndThroughItsUpgrade) {
+  const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, 4U);
+  const Sweep result = sweep(1, 4 * kMatrixSeeds, cores, 1, std::string(kVersion2Trial));
+  for (const auto& [seed, violation] : result.violations) {
+    ADD_FAILURE() << "tidelock-sim --trial '" << kVersion2Trial << "' --seed " << seed << "\n"
+                  << violation;
+  }
+}
+
 TEST(Sweep, ServiceGoesOnThroughRandomLastingFaults) {
   const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, 4U);
   const Sweep result = sweep(1, kMatrixSeeds, cores, 1, std::string(kMatrixTrial));

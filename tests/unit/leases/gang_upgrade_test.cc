@@ -1,5 +1,6 @@
 // Gangs that began at cluster version 2 go on after `upgrade finalize`.
 #include <deque>
+#include <random>
 
 #include "unit/leases/gangs.h"
 
@@ -10,6 +11,38 @@ void configure(Service& service, nopaxos::ClusterVersion version) {
   nopaxos::ClusterConfig config = first_config(support::with_long_leases({}));
   config.version = version;
   service.machine.configure(config);
+}
+
+TEST(GangsAtVersion2, OverlappingOnesAreGrantedInTheOrderOfTheirLastParts) {
+  using enum GangStage;
+  Service service;
+  configure(service, nopaxos::kVersion2);
+  User ada(service);
+  std::mt19937 random(1);
+  std::deque<Job> jobs;
+  std::vector<std::pair<Job*, GangStep::Add>> parts;
+  for (int i = 0; i < 12; ++i) {
+    std::vector<Bytes> names;
+    std::ranges::sample(machines(1000), std::back_inserter(names), 400, random);
+    Job& job = jobs.emplace_back(ada, fmt::format("job/{}", i), names);
+    job.begin(1h);
+    for (const GangStep::Add& part : job.plan.parts) parts.emplace_back(&job, part);
+  }
+  std::ranges::shuffle(parts, random);
+  std::vector<Job*> arrivals;
+  for (const auto& [job, part] : parts) {
+    if (as<GangState>(job->step(part)).stage != kFilling) arrivals.push_back(job);
+  }
+  ASSERT_EQ(arrivals.size(), jobs.size());
+  for (; !arrivals.empty(); arrivals.erase(arrivals.begin())) {
+    service.pass(3 * kTick);
+    for (std::size_t i = 1; i < arrivals.size(); ++i) ASSERT_EQ(arrivals[i]->confirm(), kWaiting);
+    ASSERT_EQ(arrivals.front()->confirm(), kGranting);
+    service.pass(kTick);
+    ASSERT_EQ(arrivals.front()->confirm(), kHeld);
+    ada.release(arrivals.front()->lease);
+    ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
+  }
 }
 
 // The upgrade meets the first gang being granted or held, and the next two before, while or after

@@ -11,7 +11,6 @@
 | shape | was watched | now |
 |---|---|---|
 | `runuser`, `su` | the wrapper, whose files are hidden from another user | Its name shows what it is. |
-| a daemon | process 1 too | A fork's parent counts only if they share a session or a command line. |
 | `< <(tidelock ... &)` | process 1 | A parent in another session is a foster parent. The command watches the older processes of its job, or else of its session. |
 | an argument such as `/dev/fd/2` | the program's parent too | That file must be a pipe that the grant passes through. |
 
@@ -20,11 +19,14 @@
 | the lease should pass on | the lease must stay |
 |---|---|
 | A program outside the command's PID namespace is killed, which closes the pipe. | That program reads the grant, closes the pipe, and works on. |
+| A daemon that forked away from its parent is killed. | A worker forked away likewise, passed the grant to its program through a pipe, and exited. |
 | A runner kills the shell that passed its output to the command, and closes the pipe. | The runner has read the grant, closed the pipe and works on, and that shell has died. |
+
+d20d2f5e ended the lease for a daemon. An independent test of that change showed the worker's program running on beside the next holder, so it was undone.
 
 The time between the grant and the closing would often tell them apart, but a script that stalled there would lose its lease.
 
 **Cost.** Under another user, a program that a shell started looks like `head` in `$(head -1 < <(...))`, so the lease lasts as long as that shell. A shell of the first user that only waits for `su` looks like the script, and keeps the lease for ever.
 `run` has none of these limits.
 
-**Tests.** `test_a_holder_ends_with_…` and `test_a_holder_under_another_user…` in `holders_test.py`. `test_a_holder_in_its_own_pid_namespace…` is expected to fail.
+**Tests.** `test_a_holder_ends_with_…` and `test_a_holder_under_another_user…` in `holders_test.py`. `test_a_holder_outlasts_a_detached_worker…` shows that worker. The tests of a daemon and of a PID namespace are expected to fail.

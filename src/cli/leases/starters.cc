@@ -33,6 +33,7 @@ class ProcEntry {
   [[nodiscard]] pid_t parent() const { return parent_; }
   [[nodiscard]] pid_t group() const { return group_; }
   [[nodiscard]] std::string output() const { return target_of("fd/1"); }
+  [[nodiscard]] bool is_shell() const { return !words_.empty() && words_[0].ends_with("sh"); }
   [[nodiscard]] bool is_fork() const {
     constexpr unsigned kForkedWithoutExec = 0x40;  // The kernel's PF_FORKNOEXEC.
     return (flags_ & kForkedWithoutExec) != 0;
@@ -49,8 +50,7 @@ class ProcEntry {
   // `$(head -1 < <(tidelock ...))`. The command line is empty during that exec.
   [[nodiscard]] bool is_subshell_of(const ProcEntry& parent,
                                     const std::set<std::string>& pipes) const {
-    // A daemon is a fork too, but of a parent that has gone.
-    if (is_fork()) return session_ == parent.session_ || words_ == parent.words_;
+    if (is_fork()) return true;
     if (is_shell()) return false;
     if (words_.empty() || pipes.contains(target_of("fd/0"))) return true;
     if (target_of("exe").empty()) return parent.is_shell();
@@ -83,7 +83,6 @@ class ProcEntry {
   }
 
  private:
-  [[nodiscard]] bool is_shell() const { return !words_.empty() && words_[0].ends_with("sh"); }
   [[nodiscard]] std::string text_of(const char* file) const {
     return (std::ostringstream() << std::ifstream(folder_ / file).rdbuf()).str();
   }
@@ -133,7 +132,7 @@ std::optional<std::vector<pid_t>> starters_in_proc() {
     if (ProcEntry(process.pid()).parent() != parent.pid()) return std::nullopt;
     const bool is_wrapper = process.is_wrapper(self.output());
     if (!is_wrapper) pids.push_back(process.pid());
-    if (process.was_adopted_by(parent) && (is_wrapper || process.is_fork())) {
+    if (process.was_adopted_by(parent) && (is_wrapper || (process.is_fork() && process.is_shell()))) {
       std::ranges::copy(possible_starters_of(process, self), std::back_inserter(pids));
       return pids;
     }

@@ -75,6 +75,12 @@ std::optional<Failure> Recorder::read_all() {
   const bool was_idle = std::exchange(caught_up_, false);
   // It reads the last action again, to see that the cluster goes on from there.
   Result<leases::Actions> page = source_.actions(std::max<std::uint64_t>(progress_.action, 1) - 1);
+  // The next one may be too long to share a page with it.
+  if (page && page->more && page->actions.size() == 1 &&
+      page->actions.front().number == progress_.action &&
+      page->actions.front().by.time == progress_.action_time) {
+    page = source_.actions(progress_.action);
+  }
   if (!page) return page.failure();
   Result<Missed> missed = read_missed(page.value());
   if (!missed) return missed.failure();

@@ -22,9 +22,31 @@ bool Lines::is_left_over(const Claim& claim) const {
   return gang->is_over() || (lease != nullptr && lease->expired(now_));
 }
 
+// A member has no handle. Once it is granted, its secret holds the lowest revision that a cause can
+// have if the member has yet to follow it.
+void Lines::follow_adoptions(const Gang& gang, const Claim& member) {
+  const GangCause* transfer = gang.transfer_that_ended(member.token);
+  const bool ended_at_version_2 = transfer == nullptr && member.token < gang.lease;
+  if (!member.held() || ended_at_version_2) return;
+  for (const GangCause& cause : gang.causes) {
+    if (&cause == transfer) return;
+    if (cause.kind != GangCause::Kind::kHeld || cause.revision.value < member.secret.value) continue;
+    const PrincipalId adopter = cause.principal.value_or(member.owner);
+    if (adopter == member.owner && cause.host == member.provenance.host().view()) continue;
+    const Witness::Reenacting acting(witness_, adopter, cause.host, cause.date);
+    claims_.rewrite(member, [&](ClaimState& state) {
+      state.owner = adopter;
+      state.secret = {cause.revision.value + 1};
+    });
+    claims_.set_provenance(member, witness_.provenance(), /*has_gang=*/false);
+    history_.record(Change::Kind::kGranted, member, member.token);
+  }
+}
+
 void Lines::drop_member(const Claim& member) {
   using enum GangCause::Kind;
   const Gang& gang = *claims_.gangs().find(member.client);
+  follow_adoptions(gang, member);
   // A member that has not followed a transfer ended then, whatever became of the gang afterwards.
   const GangCause* transfer = gang.transfer_that_ended(member.token);
   const auto record = [&](Change::Kind kind, const GangCause& cause) {

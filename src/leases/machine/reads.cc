@@ -92,6 +92,19 @@ void describe(auto& lease, const Name& name, const ClaimTable& claims, LeaseTime
   ++lease.holder_count;
 }
 
+// A member is adopted with its gang's lease, though its own change may come later.
+ByteView actor_of(const Claim& holder, const ClaimTable& claims, const Witness& witness) {
+  const bool follows = holder.in_gang() && claims.version() >= nopaxos::kVersion3;
+  const Claim* lease = follows ? claims.governor_of(holder) : nullptr;
+  if (lease == nullptr || holder.token < lease->token ||
+      (holder.owner == lease->owner &&
+       holder.provenance.host().view() == lease->provenance.host().view())) {
+    return witness.describe(holder);
+  }
+  return witness.describe(
+      {{.owner = lease->owner, .deadline = kMembersDeadline}, holder.name, lease->provenance});
+}
+
 }  // namespace
 
 Millis remaining(const Claim& claim, const ClaimTable& claims, LeaseTime now) {
@@ -139,7 +152,7 @@ ByteView encode_answer(const Inspect& inspect, const ClaimTable& claims, const W
     for (const HolderView& holder : result.lease.holders) {
       const Claim* first = name->holders.front();  // Spares most reads a miss of the cache.
       const bool is_first = first != nullptr && first->token == holder.token;
-      out += witness.describe(is_first ? *first : *claims.find(holder.token));
+      out += actor_of(is_first ? *first : *claims.find(holder.token), claims, witness);
     }
     if (out.size() <= kRoom || room == 0) break;
   }

@@ -120,6 +120,7 @@ const Claim& Registrar::follow_holder(const Gang& gang, const Claim& member, con
   using enum GangCause::Kind;
   lines_.begin_request();
   if (member.owner != lease.owner) gangs_.keep_promise(gang);
+  lines_.follow_adoptions(gang, member);
   const Claim* claim = &member;
   while (!claim->granted() || claim->token < lease.token ||
          claim->is_ticket() != lease.is_ticket()) {
@@ -129,11 +130,13 @@ const Claim& Registrar::follow_holder(const Gang& gang, const Claim& member, con
     const Witness::Reenacting acting = reenact(witness_, cause, lease);
     ClaimState next = *claim;
     next.owner = lease.owner;
+    if (version_ >= nopaxos::kVersion3)
+      next.secret = {history_.newest().value + 1};  // See Lines::follow_adoptions().
     claim =
         claims_.find(reissue(*claim, std::move(next), is_held ? Stage::kInTransfer : Stage::kHeld));
   }
   if (lease.is_ticket()) return *claim;
-  // These differ only after an adoption that kept the token.
+  // These differ only after an adoption at version 2, which kept the token and left no cause.
   const Witness::Reenacting acting = reenact(witness_, gang.last_cause(kHeld), lease);
   if (claim->owner == lease.owner && claim->provenance.host().view() == witness_.host())
     return *claim;

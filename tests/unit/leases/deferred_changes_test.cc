@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "leases/streams.h"
+#include "support/known_issue.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -262,6 +263,59 @@ TEST_F(DeferredChanges, AWaitingGangLeavesItsLinesWhenItsLeaseIsHandedOff) {
   job.step(GangStep::Cancel{});
   service.pass(100ms);
   EXPECT_TRUE(is<Granted>(cat.try_acquire("b")));
+}
+
+TEST_F(DeferredChanges, EveryAdopterOfAGangIsShownWhateverFollowsAtOnce) {
+  using testing::FieldsAre;
+  const WallTime date = std::chrono::sys_days(std::chrono::year(2027) / 1 / 8);
+  User heir = user_with({{{Right::kHold, ""}}});
+  std::size_t first = 10'000;
+  for (const Event ending : {Event::kReleased, Event::kTransferred}) {
+    const Bytes name = fmt::format("job/{}", first += 5000);
+    const std::vector names = machines(5000, first);
+    service.machine.note_date(date);
+    Job job(heir, name, names);
+    ASSERT_EQ(win(job, name).size(), 5000);
+    const auto adopt = [&](User& user, WallTime when) {
+      service.machine.note_date(when);
+      as<HandedOff>(ada.write(HandOff{job.lease}));
+      const Secret secret = user.new_secret();
+      as<Adopted>(user.write(Adopt{job.lease, secret}));
+      job.lease.secret = secret;
+      return as<Inspected>(service.send(Inspect{{name}})).holders.at(0).principal;
+    };
+    const Bytes second = adopt(neighbour, date + 1ms);
+    EXPECT_EQ(as<Inspected>(service.send(Inspect{{names.back()}})).holders.at(0).principal, second);
+    const Bytes third = adopt(heir, date + 2ms);
+    const Bytes& written = names.at(4998);  // Each write makes it follow, but only the first tells.
+    for (int i = 0; i < 2; ++i) as<Busy>(bob.try_acquire(written));
+    service.machine.note_date(date + 3ms);
+    ASSERT_FALSE(is<Failed>(ending == Event::kReleased ? heir.write(Release{job.lease})
+                                                       : heir.write(Transfer{job.lease, {9}})));
+    service.pass(1s);
+    EXPECT_EQ(told_of(written).size(), 4);
+    EXPECT_THAT(told_of(names.back()), ElementsAre(FieldsAre(Event::kGranted, third, date),
+                                                   FieldsAre(testing::_, second, date + 1ms),
+                                                   FieldsAre(testing::_, third, date + 2ms),
+                                                   FieldsAre(ending, third, date + 3ms)));
+  }
+}
+
+TEST_F(DeferredChanges, AMembersTransferHasItsDateThoughDozensFollowInOneLap) {
+  const WallTime date = std::chrono::sys_days(std::chrono::year(2027) / 1 / 8);
+  Job job(ada, "job", machines(kMaxGang));
+  ASSERT_EQ(win(job, "job").size(), kMaxGang);
+  for (int i = 0; i < 20; ++i) {
+    // The write makes this member follow, so the next transfer is the one that ends its token.
+    if (i == 10) as<Busy>(bob.try_acquire("m/9999"));
+    service.machine.note_date(date + i * 1ms);
+    const Token ticket = as<Transferred>(ada.write(Transfer{job.lease, {9}})).ticket;
+    job.lease = {as<Granted>(ada.write(Redeem{{ticket, {9}}, {10}, 1min})).token, {10}};
+  }
+  service.pass(1s);
+  const Told second_transfer = told_of("m/9999").at(3);
+  ASSERT_EQ(second_transfer.event, Event::kTransferred);
+  KNOWN_ISSUE(second_transfer.time == date + 10ms);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "base/prefetch.h"
 #include "leases/failures.h"
+#include "leases/machine/rights.h"
 
 namespace tidelock::leases {
 namespace {
@@ -115,7 +116,7 @@ void Keeper::hear_from(SeatGroup& group, nopaxos::Credential key, const Policy& 
     // Not the guess, since hearing from one place can remove other claims.
     const Claim* place = claims_.by_token().find(group.seats[each.seat], each.hash);
     if (place == nullptr || place->granted() || place->expired(now_)) continue;
-    if (!policy.allows(Right::kHold, place->name->text)) continue;
+    if (!policy.allows(right_to_keep(*place, claims_), place->name->text)) continue;
     if (place->reserved()) claims_.reservations().note_key(place->token, key);
     lines_.keep(*place);
     if (place->stage == Stage::kCalled) add_seat(group.answer.called, each.seat);

@@ -70,7 +70,12 @@ struct Guard {
     }
     return {};
   }
-  Denial operator()(const Confirm& confirm) const { return need_to_use(confirm.place); }
+  Denial operator()(const Confirm& confirm) const {
+    const Claim* place = claims.find(confirm.place.token);
+    const bool preempts = place != nullptr && place->secret == confirm.place.secret &&
+                          !place->granted() && right_to_keep(*place, claims) == Right::kAdmin;
+    return preempts ? need(Right::kAdmin, place->name->text) : need_to_use(confirm.place);
+  }
   Denial operator()(const Renew& renew) const { return need_to_use(renew.lease); }
   Denial operator()(const Release& release) const { return need_to_use(release.handle); }
   Denial operator()(const Transfer& transfer) const { return need_to_use(transfer.lease); }
@@ -105,6 +110,10 @@ struct Guard {
 };
 
 }  // namespace
+
+Right right_to_keep(const Claim& place, const ClaimTable& claims) {
+  return place.reserved() && claims.version() >= nopaxos::kVersion3 ? Right::kAdmin : Right::kHold;
+}
 
 std::optional<Failed> find_denial(const Account& account, const Request& request,
                                   const ClaimTable& claims) {

@@ -13,4 +13,7 @@ namespace tidelock::leases {
 [[nodiscard]] std::optional<Failed> find_denial(const Account& account, const Request& request,
                                                 const ClaimTable& claims);
 
+// It takes the same right to keep a place in line as to get it.
+[[nodiscard]] Right right_to_keep(const Claim& place, const ClaimTable& claims);
+
 }  // namespace tidelock::leases

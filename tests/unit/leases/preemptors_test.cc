@@ -90,6 +90,25 @@ TEST_F(Preemptors, WhoLoseTheRightAreSkipped) {
   EXPECT_TRUE(is<Granted>(cat.try_acquire("a")));
 }
 
+TEST_F(Preemptors, WhoLoseTheRightAreSkippedThoughTheyKeepCalling) {
+  User admin = user_with({{{Right::kHold, ""}, {Right::kAdmin, "a"}}});
+  const Bytes name = as<Principals>(service.send(ListPrincipals{"o"})).principals.at(0).name;
+  const Handle victim = bob.hold("a", {1min});
+  const Handle waiter = cat.queue("a");
+  const Handle place{as<Queued>(admin.write(Preempt{{"a", {1}, {1min}, 1min}})).place, {1}};
+  ASSERT_TRUE(
+      is<Principal>(ada.write(Administer{name, Administer::Amend{{{{Right::kHold, ""}}}}})));
+  for (std::uint32_t beat = 1; beat <= 6; ++beat, service.pass(500ms)) {
+    const KeepAlive keep{
+        .client = admin.id, .beat = {beat}, .joins = {{0, place}}, .places = "\x01"};
+    ASSERT_TRUE(is<KeptAlive>(service.send(keep, admin.caller)));
+    admin.write(Confirm{place});
+  }
+  bob.release(victim);
+  EXPECT_TRUE(is<Granted>(cat.write(Confirm{waiter})));
+  EXPECT_EQ(reason(admin.write(Confirm{place})), Reason::kDenied);
+}
+
 TEST_F(Preemptors, WhoHaveShownANewerKeyKeepTheirReservations) {
   const Administer add{"admin", Administer::Add{{{{Right::kAdmin, ""}}}, fresh_serial(1, 1)}};
   User admin(service, as<Principal>(ada.write(add)).credential);

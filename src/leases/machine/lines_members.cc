@@ -30,7 +30,8 @@ void Lines::follow_adoptions(const Gang& gang, const Claim& member) {
   if (!member.held() || ended_at_version_2) return;
   for (const GangCause& cause : gang.causes) {
     if (&cause == transfer) return;
-    if (cause.kind != GangCause::Kind::kHeld || cause.revision.value < member.secret.value) continue;
+    if (cause.kind != GangCause::Kind::kHeld || cause.revision.value < member.secret.value)
+      continue;
     const PrincipalId adopter = cause.principal.value_or(member.owner);
     if (adopter == member.owner && cause.host == member.provenance.host().view()) continue;
     const Witness::Reenacting acting(witness_, adopter, cause.host, cause.date);
@@ -65,6 +66,20 @@ void Lines::drop_member(const Claim& member) {
     history_.record(kind, member);
   }
   claims_.remove(member);
+}
+
+// An answer depends on these places, so no count of steps may stop this. Each is dropped only once,
+// and each took a lease and a gang to make.
+void Lines::pass_left_overs(Name& name) {
+  const auto next = [&] {
+    const Claim* first = name.first_waiter(now_);
+    return first != nullptr && is_left_over(*first) ? first : nullptr;
+  };
+  if (next() == nullptr) return;
+  begin_request();
+  make_room(name);
+  while (const Claim* place = name.admits(kShared) ? next() : nullptr) claims_.remove(*place);
+  settle(name);
 }
 
 // It drops at most one member, so it need not wait for a step.

@@ -93,7 +93,7 @@ class Registrar {
   Result begin_again(const Applicant& who, const Gang& gang, Millis wait);
   Result add_members(const Gang& gang, const GangStep::Add& add);
   Result confirm_gang(const Gang& gang);
-  Result advance_gang(const Gang& gang);
+  Result advance_gang(const Gang& gang, bool has_more = false);  // For its next Confirm to do.
   [[nodiscard]] std::optional<Failed> lack_of_places(const Applicant& who, std::size_t places,
                                                      bool is_gang) const;
   [[nodiscard]] std::size_t claims_with(const Claim& lease) const;  // Itself, and its gang's.
@@ -110,6 +110,8 @@ class Registrar {
   void drop_member(const Claim& member);
   void catch_up(const Operation& operation);
   void catch_up_on(ByteView name);
+  void catch_up_on_member(ByteView name);  // The one that holds it, or has it kept.
+  bool catch_up_on_names(const Gang& gang);
   // and these in registrar_version_2.cc.
   void join_line_late(const Gang& gang, const Claim& lease, ByteView name);
   [[nodiscard]] std::optional<Failed> lack_of_places_in_version_2(const Applicant& who,

@@ -135,20 +135,14 @@ Result Registrar::add_members(const Gang& gang, const GangStep::Add& add) {
 // This is the moment of the grant. From here on, nothing but the end of the lease takes a member
 // away.
 Result Registrar::confirm_gang(const Gang& gang) {
-  if (version_ >= nopaxos::kVersion3 && gang.stage == GangStage::kWaiting &&
-      gang.size <= kMembersAtOnce) {
-    for (std::uint32_t index = 0; index < gang.size && gang.ready < gang.size; ++index) {
-      const std::span names = gangs_.names().from(gang.id, index);
-      if (!names.empty()) catch_up_on(names.front());
-    }
-  }
+  const bool has_more = version_ >= nopaxos::kVersion3 && !catch_up_on_names(gang);
   advance_gang(gang);
   if (gang.stage == GangStage::kWaiting && gang.ready == gang.size) {
     grant_members(gang, GangCause::Kind::kHeld);
   } else if (gang.stage == GangStage::kWaiting && gang.wait_ends <= now_) {
     gangs_.end(gang, GangEnding::kLapsed);
   }
-  Result state = advance_gang(gang);
+  Result state = advance_gang(gang, has_more);
   // Its refusal waits until its places are gone, so that a gang that has failed is in nobody's way.
   if (gang.stage != GangStage::kEnded || gang.ending == GangEnding::kLapsed) return state;
   if (gang.ending == GangEnding::kCleared) {
@@ -159,12 +153,12 @@ Result Registrar::confirm_gang(const Gang& gang) {
   return Busy{blocker != nullptr ? summarize(*blocker, claims_, now_) : Lease{gang.blocker}};
 }
 
-Result Registrar::advance_gang(const Gang& gang) {
+Result Registrar::advance_gang(const Gang& gang, bool has_more) {
   while (gang.size <= kMembersAtOnce && gang.turn != 0 &&
          (version_ >= nopaxos::kVersion3 || gangs_.first_at_work() == &gang)) {
     work_on(gang);
   }
-  const Millis pause = gang.turn != 0 ? kWorkingPause : kWaitingPause;
+  const Millis pause = gang.turn != 0 || has_more ? kWorkingPause : kWaitingPause;
   const Millis crowd(gangs_.pending() / kGangsPerMillisecond);
   return GangState{
       gang.stage, std::clamp(crowd, pause, kLongestWaitersPause),

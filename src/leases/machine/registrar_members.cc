@@ -10,6 +10,8 @@
 namespace tidelock::leases {
 namespace {
 
+constexpr std::size_t kStepsPerConfirm = 1024;
+
 const Claim* claim_of(const ClaimTable& claims, const Gang& gang, ByteView text) {
   const Name* name = claims.names().find(text);
   if (name == nullptr) return nullptr;
@@ -168,6 +170,11 @@ void Registrar::catch_up(const Operation& operation) {
 }
 
 void Registrar::catch_up_on(ByteView name) {
+  catch_up_on_member(name);
+  if (Name* found = claims_.names().find(name)) lines_.pass_left_overs(*found);
+}
+
+void Registrar::catch_up_on_member(ByteView name) {
   const Name* found = claims_.names().find(name);
   if (found == nullptr) return;
   const Claim* member = found->holders.front();
@@ -186,6 +193,27 @@ void Registrar::catch_up_on(ByteView name) {
   if (gang->is_over()) return drop_member(*member);
   if (lease != nullptr && gang->is_granted() && gang->turn != 0)
     follow_lease(*gang, *member, *lease);
+}
+
+// A waiting gang clears ended gangs out of its own way, so it does not wait for their turns of
+// work. It needs every name, so `next` rests at the first that is not to be had, and a poll in vain
+// costs one lookup. Returns false if it ran out of steps before it came to such a name.
+bool Registrar::catch_up_on_names(const Gang& gang) {
+  const auto lacks_some = [&] {
+    return gang.stage == GangStage::kWaiting && gang.ready < gang.size;
+  };
+  for (std::size_t steps = 0; lacks_some();) {
+    if (steps >= kStepsPerConfirm) return false;
+    const std::uint32_t index = gang.next % gang.size;
+    const std::span names = gangs_.names().from(gang.id, index);
+    if (names.empty()) break;  // By a damaged snapshot.
+    catch_up_on(names.front());
+    const Claim* place = claim_of(claims_, gang, names.front());
+    if (!lacks_some() || place == nullptr || place->stage != Stage::kCalled) break;
+    gangs_.counts_of(gang).next = index + 1;
+    steps += steps_for(names.front());
+  }
+  return true;
 }
 
 }  // namespace tidelock::leases

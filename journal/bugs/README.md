@@ -114,6 +114,11 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [members-named-the-wrong-actor](members-named-the-wrong-actor.md): a member's change named the holder, whoever had caused it.
 - [revocations-that-nobody-saw](revocations-that-nobody-saw.md): a revoked gang's members, and sharers that released at once, never showed as revoked.
 - [a-cleared-line-kept-its-gang](a-cleared-line-kept-its-gang.md): `revoke --waiters` spent its count on waiters that had joined again.
+- [long-actions-stopped-the-recorder](long-actions-stopped-the-recorder.md): two long actions in a row stopped the recording of actions.
+- [the-trail-skipped-an-adopter](the-trail-skipped-an-adopter.md): members of a gang that was adopted and soon released never showed the adopter.
+- [a-crowd-of-ended-gangs](a-crowd-of-ended-gangs.md): a free name was busy behind 70 ended gangs.
+- [a-preemptor-without-the-right](a-preemptor-without-the-right.md): a running preemptor kept its rank after it lost the admin right.
+- [a-gang-behind-a-dead-scheduler](a-gang-behind-a-dead-scheduler.md): a waiting gang got a dead scheduler's names over a second late.
 - [gangs-were-counted-loosely](gangs-were-counted-loosely.md): limits miscounted gangs, and a retry did not take one over.
 - [a-trail-went-on-from-an-unsynced-file](a-trail-went-on-from-an-unsynced-file.md): a crash and then a power cut left an unmarked hole in the trail.
 

@@ -1,4 +1,5 @@
 // J4: a gang counts against each limit exactly once.
+#include "support/known_issue.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -37,6 +38,23 @@ TEST_F(GangCounts, OneThatPassesToAnotherPrincipalCountsOnce) {
   ASSERT_TRUE(is<Granted>(bob.try_acquire("before")));
   ASSERT_TRUE(is<Adopted>(heir.write(Adopt{job.lease, heir.new_secret()})));
   EXPECT_TRUE(is<Granted>(bob.try_acquire("after")));
+}
+
+TEST_F(GangCounts, OneThatPassesToAnotherPrincipalAndBackCountsOnce) {
+  User owner = user_with({{{Right::kHold, ""}}, {.leases = 7000}});
+  Job job(owner, "job", machines(3000));
+  Job next(owner, "next", machines(3000, 3000));
+  ASSERT_EQ(win(job, "job").size(), 3000);
+  for (User* heir : {&ada, &owner}) {
+    const Secret secret = heir->new_secret();
+    ASSERT_TRUE(is<HandedOff>(ada.write(HandOff{job.lease})));
+    ASSERT_TRUE(is<Adopted>(heir->write(Adopt{job.lease, secret})));
+    job.lease.secret = secret;
+  }
+  const Result at_once = next.begin(0ms);
+  service.pass(100ms);
+  ASSERT_TRUE(is<GangState>(next.begin(0ms)));
+  KNOWN_ISSUE(is<GangState>(at_once));
 }
 
 }  // namespace

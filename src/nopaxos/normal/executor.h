@@ -25,8 +25,6 @@ class Executor {
   void advance(bool leading);
   // A peer's snapshot will replace the state, so meanwhile nothing is restored or replayed.
   void expect_snapshot(bool expected) { snapshot_expected_ = expected; }
-  // The source of a new history executes its whole log, as a leader does, but answers nobody.
-  void run_to_end(bool wanted) { runs_to_end_ = wanted; }
   // Rebuilds the state, if it has run beyond a sync point that has stood still for as long as an
   // outage. It is out of step until then, which for a large state is many seconds.
   void undo_speculation();
@@ -72,7 +70,6 @@ class Executor {
   std::uint64_t extra_weight_ = 0;
   bool undoing_ = false;
   bool snapshot_expected_ = false;
-  bool runs_to_end_ = false;
   Instant in_step_at_;
   Slot saved_;
   Instant saved_at_;  // When the sync point last moved.

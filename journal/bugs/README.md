@@ -293,7 +293,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-roll-back-revived-a-key](a-roll-back-revived-a-key.md): the `accept-loss` of 0.2.0 knew nothing of a later release's revocations.
 - [records-that-were-stray-or-unread](records-that-were-stray-or-unread.md): a refused raise left a record of the longest TTL, and `init` read none.
 - [a-replaced-machine-that-stopped-elections](a-replaced-machine-that-stopped-elections.md): its pre-vote passed for its successor's.
-- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` dropped the end of the log.
+- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` drops the end of the log, and why executing it was undone.
 - [a-proxy-that-the-spare-could-not-ask](a-proxy-that-the-spare-could-not-ask.md): a spare never acted after `add-proxy`.
 - [a-restore-that-guessed-a-limit](a-restore-that-guessed-a-limit.md): it undid a `set-limit`; and a stopped backup left its draft.
 - [files-and-the-logged-members](files-and-the-logged-members.md): a spare's zone and address, a running monitor, and the founders' names.

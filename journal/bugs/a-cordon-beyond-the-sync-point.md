@@ -6,12 +6,14 @@
 
 **Cause.** The new history began from the source's state, and a follower executes only to its sync point. A write is confirmed before any follower's sync point says so. Revocations, rights and limits were lost in the same way.
 
-**Fix.** Once it has the order, the source executes its whole log, as a new leader would. If the order lapses, that is speculation like a deposed leader's. The source is now the replica whose log an election would choose, and not the one with the highest sync point.
+**The fix that failed.** In f5d51c76 the source executed its whole log, and was chosen as an election would choose. A second independent test broke that twice, and it was undone.
 
-To pick cordons out of the log without executing it would have skipped the check of rights.
+- A follower and the sequencer were cut off together. An `uncordon` reached only that log, the next view barred it, and its caller was told "not executed". After the other disks were lost, it took effect.
+- In the middle of an upgrade, the longest log was that of a replica of 0.3.0, which executes only to its own sync point. Writes that another disk knew to be saved were dropped.
 
-**What is left.** The members come from the command, which takes the latest list that a server knows to be saved, or its own file if that is newer, as it is for the operator who made the change.
+**Why no rule does both.** The remaining disk has a stamped cordon beyond its sync point, and has heard nothing since. Either a majority logged it, and it was confirmed, so it must take effect (O8).
+Or the others went on to a view without it, and it was reported as not executed, so it must not (B8). The disk is the same in both, and only the lost ones knew which.
 
-**Cost.** A request that crashes the state machine now crashes the source even if it was never saved; `halt_at_slot` gets past it, as ever. A write whose outcome was unknown may take effect.
+To take from the tail only what restricts, such as cordons and revocations, would err on the safer side. But it would still execute a call that was reported as not executed. The operator has accepted the loss of writes, and not that.
 
-**Test.** In `tests/faults`: `recoveries.py last-writes`.
+**Test.** In `tests/faults`, `recoveries.py last-writes` is expected to fail.

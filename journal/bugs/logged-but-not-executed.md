@@ -14,7 +14,7 @@
 
 **Cost.** The order and a replica's report have one more field each. A request in those entries counts even if it was refused, so `--holders-are-gone` can be needed where no such lease was granted.
 
-This fix still left those entries unexecuted, which [lost a confirmed cordon](a-cordon-beyond-the-sync-point.md).
+Those entries are still not executed, which [can lose a confirmed cordon](a-cordon-beyond-the-sync-point.md).
 
 ## `backup` hung at `halt_at_slot`
 

@@ -18,3 +18,11 @@ That machine has the same files whether or not a raise followed. Only a recovery
 **Cost.** To start over in the folder of a cluster from 0.3.0 that has no record there, the operator must delete `cluster.key.max-ttl-ms`. A restore beside another cluster's record erases that.
 
 **Test.** In `tests/faults`: `recoveries.py refused-raise`, `start-over` and `start-over-beside-record`.
+
+## What a test of that fix found
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| `init` in the folder where the raise had made the record gave two holders for 82 s. A restore there by 0.3.0 missed the raise too. | With the record made last, `cluster.key.max-ttl-ms` was no longer written. `init` took its absence for the operator's word. | That file is written before every raise and every new record. It can only lengthen a wait. | `recoveries.py start-over-at-the-desk` |
+| After a refused `up`, following its advice did not help. | It had written the configuration, so the next run made no keys. | It refuses first. | the same |
+| A record that was made during a recovery's wait let an `init` there wait too briefly. | It had only the log's TTL, which lacks a lost raise. | No record is made until the wait is over. | `recoveries.py record-during-the-wait` |

@@ -39,6 +39,12 @@ void require_every_replica_in_view(Operator& admin) {
                   names_of(Member::Role::kReplica, missing)));
 }
 
+// Until then a lease may be held that is longer than any max_ttl in this cluster's log.
+bool has_outlasted_predecessors(Operator& admin) {
+  const ClusterStatus status = admin.await_service();
+  return status.serving() && status.replicas[*status.leader()]->grants_in == 0s;
+}
+
 }  // namespace
 
 leases::LoggedLimits limits_of(const ReplicaReport& replica, const config::Config& config) {
@@ -84,10 +90,8 @@ leases::Limits change_limit(Operator& admin, const config::Config& config, std::
   if (after.in_force.max_ttl > before.in_force.max_ttl) {
     require_every_replica_in_view(admin);
     if (after.ttl_ceiling != before.ttl_ceiling) {
-      if (has_record) {
-        record.cover(cluster, after.ttl_ceiling);
-        record_max_ttl(config, after.ttl_ceiling);
-      }
+      if (has_record) record.cover(cluster, after.ttl_ceiling);
+      if (record.is_writable()) record_max_ttl(config, after.ttl_ceiling);
       log_limits(admin, logged, {before.in_force, after.ttl_ceiling});
     }
     await_every_replica(admin, logged.number, kCeilingPatience,
@@ -95,7 +99,10 @@ leases::Limits change_limit(Operator& admin, const config::Config& config, std::
   }
   if (after != before) log_limits(admin, logged, after);
   // A new record comes last, so that after any failure it is still true that no machine has one.
-  if (none_elsewhere && record.is_writable()) record.cover(cluster, after.ttl_ceiling);
+  if (none_elsewhere && record.is_writable() && has_outlasted_predecessors(admin)) {
+    record_max_ttl(config, after.ttl_ceiling);  // `init` takes its absence for an operator's word.
+    record.cover(cluster, after.ttl_ceiling);
+  }
   return before.in_force;
 }
 

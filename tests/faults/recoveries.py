@@ -155,6 +155,35 @@ def start_over(record_is_at_home: bool) -> None:
             f"init exited {run.returncode} {last_line(run.stderr)}; on the operator's word, {code}")
 
 
+def start_over_at_the_desk() -> None:
+    """New keys are made where the raise made the record, in a folder that had only copies of the old ones."""
+    site = site_without_record()
+    site.desk.must("set-limit", "max_ttl", "1h", "--record-is-gone")
+    shell(f"rm {site.desk.folder}/*.key {site.desk.config}")
+    runs = [site.desk.cli("up", seconds=15)]
+    left = site.desk.config.exists()
+    runs.append(site.desk.cli("init"))
+    verdict(not left and all("leases of up to 1h" in run.stderr for run in runs),
+            f"up and init exited {[run.returncode for run in runs]}; up left a configuration: {left}")
+
+
+def record_during_the_wait() -> None:
+    """A cluster that was restored away from the record still waits out leases that its log knows nothing of."""
+    site, new = Site(max_ttl="2s"), Machine()
+    site.desk.must("backup", FOLDER / "backup")
+    for machine in site.servers():
+        machine.lose_power()
+    new.must("restore", FOLDER / "backup")
+    up = new.spawn("up")
+    new.must("shorten-wait", "--longest-ttl", "1h")
+    new.must("set-limit", "max_leases", 5000, "--record-is-gone")
+    up.terminate()
+    up.wait()
+    shell(f"cd {new.folder} && rm -r *.key *.toml replica-* && find {new.memory} -mindepth 1 -delete")
+    run = new.cli("init")
+    verdict("no valid cluster.longest-ttl" in run.stderr, f"init exited {run.returncode} {last_line(run.stderr)}")
+
+
 def last_writes() -> None:
     """O8: the one disk that is left has logged a revocation and a cordon, but never heard that they were saved."""
     site = Site(max_ttl="1s")
@@ -218,6 +247,7 @@ def stopped_backup() -> None:
 
 
 {"refused-raise": refused_raise, "start-over": lambda: start_over(False), "start-over-beside-record": lambda: start_over(True),
+ "start-over-at-the-desk": start_over_at_the_desk, "record-during-the-wait": record_during_the_wait,
  "last-writes": last_writes, "kept-limit": kept_limit, "stopped-backup": stopped_backup,
  "many-closed-ports": many_closed_ports, "long-names": long_names, "removed-disk": removed_disk,
  "edited-after-init": edited_after_init, "read-only": read_only}[sys.argv[1]]()

@@ -19,6 +19,9 @@ std::string code_of(const Failure& failure) {
 
 class Stepper {
  public:
+  explicit Stepper(std::chrono::seconds timeout)
+      : client_({.retry_for = timeout, .resolve_for = timeout}) {}
+
   std::string answer(const std::string& call, const std::vector<std::string>& words) {
     const LeaseOptions terms{.ttl = 120s, .wait = 600s};
     if (call == "wait") return keep(client_.acquire(words[0], terms).wait());
@@ -50,14 +53,14 @@ class Stepper {
     return result ? "ok " + leases_.back().handle().text() : code_of(result.failure());
   }
 
-  Client client_{{.retry_for = 2s, .resolve_for = 2s}};
+  Client client_;
   std::vector<Lease> leases_;
 };
 
 }  // namespace
 
-int main() try {
-  Stepper stepper;
+int main(int /*argc*/, char** argv) try {
+  Stepper stepper{std::chrono::seconds(std::stoi(argv[1]))};
   for (std::string call, rest; std::cin >> call && std::getline(std::cin, rest);) {
     std::istringstream words(rest);
     std::cout << stepper.answer(call, {std::istream_iterator<std::string>(words), {}}) << '\n'

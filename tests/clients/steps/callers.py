@@ -3,7 +3,8 @@
 A call is a line of words: "wait NAME", "preempt NAME TOKEN", "adopt HANDLE" or
 "redeem TICKET"; or, for the lease that the caller got last, "hand-off", "transfer", "gang NAME..."
 or "free-gang NAME...". Its answer is a failure's code, or "ok" and any handle or ticket. The
-programs named stepper read such lines, or "cancel", and print one answer for each call.
+programs named stepper read such lines, or "cancel", and print one answer for each call. Their
+last argument is their timeout, in seconds.
 """
 
 import asyncio
@@ -26,13 +27,12 @@ from typing import Any, NamedTuple
 import tidelock
 
 PROGRAM = Path(os.environ["TIDELOCK_PROGRAM"])
-# In seconds. The steppers have the same three.
-TIMEOUT, TTL, WAIT = 2, 120, 600
+TTL, WAIT = 120, 600  # In seconds. The steppers have the same.
 
 
 class Caller:
-    def __init__(self, config: Path, stack: contextlib.ExitStack) -> None:
-        self.config, self.stack = config, stack
+    def __init__(self, config: Path, timeout: int, stack: contextlib.ExitStack) -> None:
+        self.config, self.timeout, self.stack = config, timeout, stack
         self.answers: queue.Queue[str] = queue.Queue()
 
     def begin(self, *words: str) -> None:
@@ -63,7 +63,7 @@ class Caller:
             "--listen={}:{}".format(*address),
             "--threads=1",
             "--max-connections=100",
-            f"--timeout={TIMEOUT}s",
+            f"--timeout={self.timeout}s",
         )
         while gateway.poll() is None:
             with contextlib.suppress(ConnectionError), socket.create_connection(address):
@@ -77,7 +77,7 @@ class Caller:
 
 class Stepper(Caller):
     def start(self, *words: str | Path, **variables: str) -> "Stepper":
-        self._process = self.spawn(*words, **variables)
+        self._process = self.spawn(*words, str(self.timeout), **variables)
         assert self._process.stdout
         output = os.fdopen(os.dup(self._process.stdout.fileno()))
 
@@ -106,8 +106,8 @@ class Stepper(Caller):
 
 
 class Python(Caller):
-    def __init__(self, config: Path, stack: contextlib.ExitStack) -> None:
-        super().__init__(config, stack)
+    def __init__(self, config: Path, timeout: int, stack: contextlib.ExitStack) -> None:
+        super().__init__(config, timeout, stack)
         opened = threading.Event()
         thread = threading.Thread(target=lambda: asyncio.run(self._live(opened)), daemon=True)
         thread.start()
@@ -117,7 +117,7 @@ class Python(Caller):
 
     async def _live(self, opened: threading.Event) -> None:
         config = tidelock.Config.load(self.config)
-        config.retry_for = config.resolve_for = TIMEOUT
+        config.retry_for = config.resolve_for = self.timeout
         self._loop, self._over = asyncio.get_running_loop(), asyncio.Event()
         async with tidelock.AsyncClient(config) as self._client:
             opened.set()
@@ -176,7 +176,9 @@ class Command(Caller):
             "gang": ["acquire-gang", self._handle, *rest, wait],
             "free-gang": ["acquire-gang", self._handle, *rest],
         }.get(call, [call, self._handle])
-        self._process = process = self.spawn(PROGRAM, *arguments, "--json", f"--timeout={TIMEOUT}s")
+        self._process = process = self.spawn(
+            PROGRAM, *arguments, "--json", f"--timeout={self.timeout}s"
+        )
 
         def listen() -> None:
             answer = json.loads(process.communicate()[0] or '{"code": "unknown"}')
@@ -196,8 +198,8 @@ class Command(Caller):
 class Http(Caller):
     """Does as docs/gateway.md says: it repeats a request, with its key, until it has an answer."""
 
-    def __init__(self, config: Path, stack: contextlib.ExitStack) -> None:
-        super().__init__(config, stack)
+    def __init__(self, config: Path, timeout: int, stack: contextlib.ExitStack) -> None:
+        super().__init__(config, timeout, stack)
         self._address, self._handle = self.start_gateway(), ""
         self._bearer = Path(tidelock.Config.load(config).key_file).read_text().strip()
         self._unanswered: tuple[str, dict[str, Any], str] | None = None
@@ -251,7 +253,7 @@ class Http(Caller):
 
 
 class Kind(NamedTuple):
-    make: Callable[[Path, contextlib.ExitStack], Caller]
+    make: Callable[[Path, int, contextlib.ExitStack], Caller]
     lacks: frozenset[str] = frozenset()
 
 

@@ -1,9 +1,11 @@
 """The network between one caller and the cluster."""
 
+import collections
+import contextlib
 import select
 import socket
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 
 class Link:
@@ -35,25 +37,30 @@ class Link:
         made.bind(("127.0.0.1", 0))
         return made
 
+    @staticmethod
+    def _drain(ready: socket.socket) -> Iterator[tuple[bytes, tuple[str, int]]]:
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                yield ready.recvfrom(2000, socket.MSG_DONTWAIT)
+
     def _carry(self) -> None:
-        backs: dict[tuple[str, int], socket.socket] = {}
-        clients: dict[socket.socket, tuple[str, int]] = {}
-        while True:
-            ready = select.select([self._stopped, self._front, *clients], [], [])[0]
-            if self._stopped in ready:
-                break
-            for each in ready:
-                datagram, source = each.recvfrom(2000)
-                if each is self._front:
-                    if source not in backs:
-                        backs[source] = self._bound()
-                        clients[backs[source]] = source
-                    if not self.is_cut:
-                        backs[source].sendto(datagram, self._frontend)
-                elif source == self._frontend:
-                    if self._has_run and self._has_run():
-                        self._has_run, self.is_cut = None, True
-                    if not self.is_cut:
-                        self._front.sendto(datagram, clients[each])
-        for each in [self._stopped, self._front, *clients]:
+        backs: dict[tuple[str, int], socket.socket] = collections.defaultdict(self._bound)
+        while (
+            self._stopped
+            not in select.select([self._stopped, self._front, *backs.values()], [], [])[0]
+        ):
+            for request, client in self._drain(self._front):
+                if not self.is_cut:
+                    backs[client].sendto(request, self._frontend)
+            answers = [
+                (answer, client)
+                for client, back in backs.items()
+                for answer, source in self._drain(back)
+                if source == self._frontend
+            ]
+            if answers and self._has_run and self._has_run():
+                self._has_run, self.is_cut = None, True
+            for answer, client in [] if self.is_cut else answers:
+                self._front.sendto(answer, client)
+        for each in [self._stopped, self._front, *backs.values()]:
             each.close()

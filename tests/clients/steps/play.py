@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from callers import KINDS, TIMEOUT, TTL, Caller
+from callers import KINDS, TTL, Caller
 from link import Link
 from scenes import ADOPTED_TTL, PATIENCE, SCENES, Scene, eventually
 from tidelock import Client, Config, Handle
@@ -21,6 +21,7 @@ from tidelock import Client, Config, Handle
 AT_ONCE = 32  # Nearly all of a situation's time is spent waiting.
 # A JVM's start takes a second of CPU, so many at once would starve the situations under way.
 STARTING = threading.Semaphore(3)
+TIMEOUT = 2  # In seconds. Only a caller that is to meet an outage has so little patience.
 SILENCE = "unknown", "not_executed"
 CLUSTER = dataclasses.replace(Config.load(os.environ["TIDELOCK_CONFIG"]), retry_for=60)
 
@@ -103,7 +104,7 @@ class Play:
             self.caller.cancel()
             self.expect(self.situation.first, self.answer())
         if self.situation.fault == "cancel":
-            time.sleep(TIMEOUT + 1)  # By then the caller only resolves its request.
+            time.sleep(TIMEOUT + 1)  # Java closes its connection in the background.
         if self.situation.fault == "retry":
             self.begin(self.words)
             time.sleep(0.1)
@@ -121,7 +122,7 @@ class Play:
         if self.situation.rival == "in":
             assert got_in.wait(PATIENCE), "the rival never got in"
         elif self.situation.rival == "out":
-            # A cancelled call learns within its timeout what it has won.
+            # A cancelled call learns what it has won at its next retransmission.
             pause = TIMEOUT if self.situation.fault == "cancel" else 0.2
             assert not got_in.wait(pause), "the rival got in"
 
@@ -137,8 +138,9 @@ def play(situation: Situation, kind: str, holder: Client, rival: Client) -> bool
                 f'proxies = [{{ client_address = "{link.address}" }}]\n'
             )
             scene = SCENES[situation.call](holder, rival)
+            timeout = TIMEOUT if situation.fault == "outage" else 60
             with STARTING:
-                one = Play(situation, scene, KINDS[kind].make(config, stack), link)
+                one = Play(situation, scene, KINDS[kind].make(config, timeout, stack), link)
                 own = one.warm_up()
             one.run(own)
     except Exception as error:

@@ -54,7 +54,8 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	config.RetryFor, config.ResolveFor = 2*time.Second, 2*time.Second
+	config.RetryFor, _ = time.ParseDuration(os.Args[1] + "s")
+	config.ResolveFor = config.RetryFor
 	var s stepper
 	if s.client, err = tidelock.New(config); err != nil {
 		log.Fatal(err)

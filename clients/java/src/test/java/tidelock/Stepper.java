@@ -14,13 +14,13 @@ final class Stepper {
   private final Client client;
   private volatile Lease lease;
 
-  private Stepper(URI gateway) throws IOException {
+  private Stepper(URI gateway, long timeout) throws IOException {
     client = new Client(gateway, Path.of(System.getenv("TIDELOCK_KEY")), HttpClient.newBuilder(),
-        Duration.ofSeconds(4));
+        Duration.ofSeconds(2 * timeout));
   }
 
   public static void main(String[] arguments) throws IOException {
-    Stepper stepper = new Stepper(URI.create(arguments[0]));
+    Stepper stepper = new Stepper(URI.create(arguments[0]), Long.parseLong(arguments[1]));
     Thread latest = null;
     for (Scanner lines = new Scanner(System.in); lines.hasNextLine();) {
       String[] words = lines.nextLine().split(" ");

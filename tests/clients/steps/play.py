@@ -98,16 +98,15 @@ class Play:
         return self.link.is_cut
 
     def meet_fault(self) -> None:
-        if self.situation.fault == "outage":
-            time.sleep(2 * TIMEOUT + 1)
-        elif self.situation.fault != "lose":
+        fault = self.situation.fault
+        if fault in ("cancel", "retry"):
             self.caller.cancel()
             self.expect(self.situation.first, self.answer())
-        if self.situation.fault == "cancel":
-            time.sleep(TIMEOUT + 1)  # Java closes its connection in the background.
-        if self.situation.fault == "retry":
-            self.begin(self.words)
-            time.sleep(0.1)
+            if fault == "retry":
+                self.begin(self.words)
+        # This also gives a gateway time to notice that its caller has closed the connection.
+        if fault != "lose":
+            time.sleep(2 * TIMEOUT + 1)
         self.link.is_cut = False
 
     def finish(self) -> None:

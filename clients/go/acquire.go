@@ -155,6 +155,7 @@ func (c *Client) TryAcquireAll(ctx context.Context, names []string, options Opti
 // Redeem takes over a transferred lease, with a new token and the limit that it had.
 // After ErrUnknown, call it again on this Client with the same options, and it gives what it had won.
 func (c *Client) Redeem(ctx context.Context, ticket Handle, options Options) (*Lease, error) {
+	defer c.takeTurnToSpend(ctx, ticket)()
 	t := newWrite(redeem{ticket, randomOpaque(), options.terms().TTL, options.Value})
 	leases, _, err := c.ask(ctx, t, options)
 	if _, isSpent := t.reply.result.(granted); isSpent {

@@ -55,6 +55,7 @@ func (c *Client) Adopt(ctx context.Context, saved SavedHandle, options Options) 
 	if !hasSafeClock {
 		return nil, errNoSafeClock()
 	}
+	defer c.takeTurnToSpend(ctx, saved.handle)()
 	lease, spent, err := c.adopt(ctx, adopt{saved.handle, randomOpaque()}, options)
 	return lease, c.reportSpent(spent, err)
 }

@@ -23,14 +23,15 @@ import (
 // A Client is a connection to a cluster. One is enough for a process: any goroutine may use it.
 // Calls that overlap may take effect in any order.
 type Client struct {
-	session *session
-	open    context.Context // Until Close begins.
-	stop    func()
-	closing sync.Once
-	sentry  sentry
-	rivals  rivals
-	lanes   lanes
-	gangs   gangCalls
+	session  *session
+	open     context.Context // Until Close begins.
+	stop     func()
+	closing  sync.Once
+	sentry   sentry
+	rivals   rivals
+	lanes    lanes
+	gangs    gangCalls
+	spenders rivals
 
 	pagePieces atomic.Int32 // For the pages of a list after its first.
 }
@@ -115,6 +116,7 @@ func (c *Client) Release(ctx context.Context, handle Handle) error {
 
 // Transfer gives up a detached lease for a ticket.
 func (c *Client) Transfer(ctx context.Context, lease Handle) (Handle, error) {
+	defer c.takeTurnToSpend(ctx, lease)()
 	t := newWrite(transfer{lease, randomOpaque()})
 	r, _, err := c.session.run(ctx, t)
 	done, err := expect[transferred](r, err)

@@ -1,5 +1,7 @@
 package tidelock
 
+import "context"
+
 // The oldest are forgotten first, since what those won has most likely expired.
 const mostUnclaimed = 16384
 
@@ -66,10 +68,11 @@ func (s *session) onGone(t *task, r result) {
 	}
 	earlier := s.unclaimed.bySpent[handle]
 	switch {
+	case spends && t.replied: // Its caller has left.
 	case others > 0 && t.number > t.who.acknowledged+1:
 		s.setStage(t, stageRefused) // It asks for its result again once it is the oldest.
 		return
-	case earlier == nil || !follows(t.op, earlier.op) || (spends && t.replied):
+	case earlier == nil || !follows(t.op, earlier.op):
 	case t.releases():
 		delete(s.unclaimed.bySpent, handle)
 		s.giveBack(handlesWon(earlier.op, earlier.won))
@@ -88,4 +91,15 @@ func (s *session) leaveUnclaimed(t *task) {
 		t.won = t.reply.result
 		s.unclaimed.keep(t)
 	})
+}
+
+// takeTurnToSpend waits for the client's earlier calls that spend this handle, or until ctx ends. One that
+// has just been cancelled may have yet to leave its steps unclaimed.
+func (c *Client) takeTurnToSpend(ctx context.Context, handle Handle) (leave func()) {
+	first, leave := c.spenders.enter(handle.Text())
+	select {
+	case <-first:
+	case <-ctx.Done():
+	}
+	return leave
 }

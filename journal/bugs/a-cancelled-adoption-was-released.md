@@ -15,6 +15,12 @@ A C program that has seen the result of a redemption or a transfer, and frees th
 Deriving the new secret from the old handle, so that any process could go on: a retry and a second adopter would then send the same bytes, and one must get the lease while the other must not.
 For that reason the retry of a command, which is a new process, cannot go on.
 
-**Tests.** `SpentHandles.*`, and the situations `adopt`, `succeed`, `redeem` and `transfer` in `tests/clients/steps`.
+**What the first fix got wrong,** as an independent test of it found:
+- Java compared a resumed grant with the tokens that it had at the retry, and so called it stale and refused every later grant. It now keeps the first call's floor.
+- Java replayed an adoption from its first idempotency key, which the cluster forgets after five minutes. It now goes on from the latest step.
+- A retry that came before the cancelled caller had unwound was told `gone`. In Go, Java and asyncio, a client's calls that spend one handle now take turns.
+- C++ fetched each held-back `gone` again, one in a round trip, so quick retries piled up for good. It now keeps that answer.
+
+**Tests.** `RetryTest`, `TestARetryGoesOn…`, `test_a_retry_goes_on…`, `SpentHandles.*`, and the situations `adopt`, `succeed`, `redeem` and `transfer` in `tests/clients/steps`.
 
 **Cost.** If the program neither retries nor releases the spent handle, the name is idle until its TTL ends, as after an adopter's death. D12 now says so. A client keeps up to 16,384 such results.

@@ -19,8 +19,8 @@ std::string code_of(const Failure& failure) {
 
 class Stepper {
  public:
-  explicit Stepper(std::chrono::seconds timeout)
-      : client_({.retry_for = timeout, .resolve_for = timeout}) {}
+  Stepper(Millis retry_for, Millis resolve_for)
+      : client_({.retry_for = retry_for, .resolve_for = resolve_for}) {}
 
   std::string answer(const std::string& call, const std::vector<std::string>& words) {
     const LeaseOptions terms{.ttl = 120s, .wait = 600s};
@@ -60,7 +60,7 @@ class Stepper {
 }  // namespace
 
 int main(int /*argc*/, char** argv) try {
-  Stepper stepper{std::chrono::seconds(std::stoi(argv[1]))};
+  Stepper stepper(std::stoi(argv[1]) * 1s, std::stoi(argv[2]) * 1s);
   for (std::string call, rest; std::cin >> call && std::getline(std::cin, rest);) {
     std::istringstream words(rest);
     std::cout << stepper.answer(call, {std::istream_iterator<std::string>(words), {}}) << '\n'

@@ -106,3 +106,16 @@ def test_an_interrupted_adoption_is_kept_for_its_retry(name: str) -> None:
         with client.adopt(old.handle) as lease:
             lease.renew()
             assert lease.token == old.token
+
+
+def test_a_retry_goes_on_from_an_adoption_that_has_yet_to_be_cancelled(name: str) -> None:
+    async def main() -> None:
+        async with AsyncClient(patient()) as client:
+            old = (await client.acquire(name, ttl=6)).detach()
+            first = asyncio.create_task(client.adopt(old))
+            while await client.validate(name, old.token):
+                pass
+            asyncio.get_running_loop().call_later(0.2, first.cancel)
+            await (await client.adopt(old)).release()
+
+    asyncio.run(main())

@@ -4,6 +4,7 @@ import asyncio
 import contextvars
 import itertools
 import os
+import weakref
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -11,6 +12,7 @@ from . import _native, _results
 from ._config import Config
 from ._native import Call
 from ._session import Session
+from ._values import Handle
 from ._vital import vital
 
 T = TypeVar("T")
@@ -34,6 +36,7 @@ class AsyncSession(Session):
         self._loop, self._queue = asyncio.get_running_loop(), _native.new_queue()
         super().__init__(config)
         self._futures: dict[int, asyncio.Future[None]] = {}
+        self._turns = weakref.WeakValueDictionary[object, asyncio.Lock]()
         self._tags = itertools.count()
         self._close: asyncio.Future[None] | None = None
         reader = _Reader(self._deliver, self._close_with_loop)
@@ -44,6 +47,10 @@ class AsyncSession(Session):
         future = self._futures[tag := next(self._tags)] = self._loop.create_future()
         call.notify(self._queue, tag)
         return future
+
+    def turn_to_spend(self, handle: Handle) -> asyncio.Lock:
+        """A cancelled call leaves what it won to its retry only once its task has run again."""
+        return self._turns.setdefault(getattr(handle, "token", None), asyncio.Lock())
 
     async def finish(self, call: Call, read: Callable[[Call], T]) -> T:
         """If the caller is cancelled, a waiter leaves the line, and what it won is given back."""

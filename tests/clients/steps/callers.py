@@ -4,7 +4,7 @@ A call is a line of words: "wait NAME", "preempt NAME TOKEN", "adopt HANDLE" or
 "redeem TICKET"; or, for the lease that the caller got last, "hand-off", "transfer", "gang NAME..."
 or "free-gang NAME...". Its answer is a failure's code, or "ok" and any handle or ticket. The
 programs named stepper read such lines, or "cancel", and print one answer for each call. Their
-last argument is their timeout, in seconds.
+last two arguments are their Timeouts.
 """
 
 import asyncio
@@ -30,9 +30,18 @@ PROGRAM = Path(os.environ["TIDELOCK_PROGRAM"])
 TTL, WAIT = 120, 600  # In seconds. The steppers have the same.
 
 
+class Timeouts(NamedTuple):
+    """In seconds. The command and the gateway have one setting for both, and take the second."""
+
+    retry_for: int
+    resolve_for: int
+
+
 class Caller:
-    def __init__(self, config: Path, timeout: int, stack: contextlib.ExitStack) -> None:
-        self.config, self.timeout, self.stack = config, timeout, stack
+    has_gateway = False
+
+    def __init__(self, config: Path, timeouts: Timeouts, stack: contextlib.ExitStack) -> None:
+        self.config, self.timeouts, self.stack = config, timeouts, stack
         self.answers: queue.Queue[str] = queue.Queue()
 
     def begin(self, *words: str) -> None:
@@ -57,13 +66,14 @@ class Caller:
 
     def start_gateway(self) -> tuple[str, int]:
         address = ".".join(["127", *(str(1 + secrets.randbelow(254)) for _ in range(3))]), 7481
+        self.has_gateway = True
         gateway = self.spawn(
             PROGRAM,
             "gateway",
             "--listen={}:{}".format(*address),
             "--threads=1",
             "--max-connections=100",
-            f"--timeout={self.timeout}s",
+            f"--timeout={self.timeouts.resolve_for}s",
         )
         while gateway.poll() is None:
             with contextlib.suppress(ConnectionError), socket.create_connection(address):
@@ -77,7 +87,7 @@ class Caller:
 
 class Stepper(Caller):
     def start(self, *words: str | Path, **variables: str) -> "Stepper":
-        self._process = self.spawn(*words, str(self.timeout), **variables)
+        self._process = self.spawn(*words, *map(str, self.timeouts), **variables)
         assert self._process.stdout
         output = os.fdopen(os.dup(self._process.stdout.fileno()))
 
@@ -106,8 +116,8 @@ class Stepper(Caller):
 
 
 class Python(Caller):
-    def __init__(self, config: Path, timeout: int, stack: contextlib.ExitStack) -> None:
-        super().__init__(config, timeout, stack)
+    def __init__(self, config: Path, timeouts: Timeouts, stack: contextlib.ExitStack) -> None:
+        super().__init__(config, timeouts, stack)
         opened = threading.Event()
         thread = threading.Thread(target=lambda: asyncio.run(self._live(opened)), daemon=True)
         thread.start()
@@ -117,7 +127,7 @@ class Python(Caller):
 
     async def _live(self, opened: threading.Event) -> None:
         config = tidelock.Config.load(self.config)
-        config.retry_for = config.resolve_for = self.timeout
+        config.retry_for, config.resolve_for = self.timeouts
         self._loop, self._over = asyncio.get_running_loop(), asyncio.Event()
         async with tidelock.AsyncClient(config) as self._client:
             opened.set()
@@ -177,7 +187,7 @@ class Command(Caller):
             "free-gang": ["acquire-gang", self._handle, *rest],
         }.get(call, [call, self._handle])
         self._process = process = self.spawn(
-            PROGRAM, *arguments, "--json", f"--timeout={self.timeout}s"
+            PROGRAM, *arguments, "--json", f"--timeout={self.timeouts.resolve_for}s"
         )
 
         def listen() -> None:
@@ -198,8 +208,8 @@ class Command(Caller):
 class Http(Caller):
     """Does as docs/gateway.md says: it repeats a request, with its key, until it has an answer."""
 
-    def __init__(self, config: Path, timeout: int, stack: contextlib.ExitStack) -> None:
-        super().__init__(config, timeout, stack)
+    def __init__(self, config: Path, timeouts: Timeouts, stack: contextlib.ExitStack) -> None:
+        super().__init__(config, timeouts, stack)
         self._address, self._handle = self.start_gateway(), ""
         self._bearer = Path(tidelock.Config.load(config).key_file).read_text().strip()
         self._unanswered: tuple[str, dict[str, Any], str] | None = None
@@ -253,7 +263,7 @@ class Http(Caller):
 
 
 class Kind(NamedTuple):
-    make: Callable[[Path, int, contextlib.ExitStack], Caller]
+    make: Callable[[Path, Timeouts, contextlib.ExitStack], Caller]
     lacks: frozenset[str] = frozenset()
 
 

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from callers import KINDS, TTL, Caller
+from callers import KINDS, TTL, Caller, Timeouts
 from link import Link
 from scenes import ADOPTED_TTL, PATIENCE, SCENES, Scene, eventually
 from tidelock import Client, Config, Handle
@@ -21,7 +21,9 @@ from tidelock import Client, Config, Handle
 AT_ONCE = 32  # Nearly all of a situation's time is spent waiting.
 # A JVM's start takes a second of CPU, so many at once would starve the situations under way.
 STARTING = threading.Semaphore(3)
-TIMEOUT = 2  # In seconds. Only a caller that is to meet an outage has so little patience.
+TIMEOUT = 2  # In seconds.
+# An outage outlasts both timeouts. A cancelled call is left resolving, and others never time out.
+TIMEOUTS = {"outage": Timeouts(TIMEOUT, TIMEOUT), "cancel": Timeouts(TIMEOUT, 60)}
 SILENCE = "unknown", "not_executed"
 CLUSTER = dataclasses.replace(Config.load(os.environ["TIDELOCK_CONFIG"]), retry_for=60)
 
@@ -104,9 +106,10 @@ class Play:
             self.expect(self.situation.first, self.answer())
             if fault == "retry":
                 self.begin(self.words)
-        # This also gives a gateway time to notice that its caller has closed the connection.
+        # A gateway needs time to notice that its caller has closed the connection.
         if fault != "lose":
-            time.sleep(2 * TIMEOUT + 1)
+            is_quick = fault == "retry" and not self.caller.has_gateway
+            time.sleep(0.1 if is_quick else 2 * TIMEOUT + 1)
         self.link.is_cut = False
 
     def finish(self) -> None:
@@ -137,9 +140,9 @@ def play(situation: Situation, kind: str, holder: Client, rival: Client) -> bool
                 f'proxies = [{{ client_address = "{link.address}" }}]\n'
             )
             scene = SCENES[situation.call](holder, rival)
-            timeout = TIMEOUT if situation.fault == "outage" else 60
+            timeouts = TIMEOUTS.get(situation.fault, Timeouts(60, 60))
             with STARTING:
-                one = Play(situation, scene, KINDS[kind].make(config, timeout, stack), link)
+                one = Play(situation, scene, KINDS[kind].make(config, timeouts, stack), link)
                 own = one.warm_up()
             one.run(own)
     except Exception as error:

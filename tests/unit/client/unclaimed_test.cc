@@ -55,6 +55,15 @@ TEST_F(SpentHandles, OnlyOneOfTwoRetriesGetsTheLease) {
   EXPECT_FALSE(rival->has_value());
 }
 
+TEST_F(SpentHandles, ManyAbandonedRetriesAreEachSentOnce) {
+  world.await(ada.write(leases::HandOff{old->handle()}));
+  for (int i = 0; i < 100; ++i) bob.acquirer.abandon(adopt().wait, world.now);
+  // The answers come in any order.
+  world.one_way = [this] { return 500us + world.random() % 500 * 1us; };
+  EXPECT_EQ(world.await(adopt().result).holdings.size(), 1);
+  EXPECT_EQ(bob.calls.ordinary.size(), 101);
+}
+
 TEST_F(SpentHandles, ARetryBelievesNoLongerThanTheFirstCallWouldHave) {
   world.await(ada.write(leases::HandOff{old->handle()}));
   abandon_an_adoption_whose_answer_is_lost();

@@ -55,7 +55,7 @@ func main() {
 		log.Fatal(err)
 	}
 	config.RetryFor, _ = time.ParseDuration(os.Args[1] + "s")
-	config.ResolveFor = config.RetryFor
+	config.ResolveFor, _ = time.ParseDuration(os.Args[2] + "s")
 	var s stepper
 	if s.client, err = tidelock.New(config); err != nil {
 		log.Fatal(err)

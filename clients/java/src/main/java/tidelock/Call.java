@@ -25,8 +25,9 @@ final class Call {
   private Effect effect = Effect.NONE;
   private int attempts; // Of the latest request.
   private Deadline firstSent; // Of the latest idempotency key.
-  private boolean resumed; // The latest key is an earlier call's.
-  private final Map<Unclaimed.Request, Unclaimed.Key> spent = new HashMap<>();
+  private boolean resumed; // It goes on from an earlier call's step.
+  private Unclaimed.Request first; // Null unless the call spends a handle or a ticket.
+  private Unclaimed.Step step; // Where a retry of such a call would go on, or null.
 
   Call(Gateway gateway) {
     this(gateway, Duration.ZERO);
@@ -50,14 +51,32 @@ final class Call {
     return resumed;
   }
 
+  /** Begins a call that spends a handle or a ticket, and returns the step to take. */
+  Unclaimed.Step beginSpending(String path, Map<String, ?> body, long tokenFloor)
+      throws InterruptedException {
+    Unclaimed.Request request = new Unclaimed.Request(path, Map.copyOf(body));
+    Unclaimed.Step left = gateway.unclaimed.enter(request);
+    first = request;
+    resumed = left != null;
+    step = resumed ? left : new Unclaimed.Step(request, null, tokenFloor);
+    return step;
+  }
+
+  /** The call's next request has this body. */
+  void moveOnTo(Map<String, ?> body) {
+    step = new Unclaimed.Step(new Unclaimed.Request(first.path(), body), null, step.tokenFloor());
+  }
+
   /** The caller has what the call won, or nothing is left of that. */
   void settle() {
-    spent.clear();
+    step = null;
   }
 
   /** Every call that may spend a handle or a ticket ends here, however it ends. */
   void leaveUnsettled() {
-    gateway.unclaimed.keep(spent);
+    if (first != null) {
+      gateway.unclaimed.leave(first, step);
+    }
   }
 
   void outlastAnyOutage() {
@@ -107,7 +126,7 @@ final class Call {
     Deadline end = endOfStep();
     Map<String, Object> fields = new HashMap<>(body);
     while (true) {
-      String key = keyFor(new Unclaimed.Request(path, Map.copyOf(body)));
+      String key = nextKey();
       try {
         T answer = retryUntil(end, () -> send(path, fields, key, type));
         effect = Effect.DONE;
@@ -119,8 +138,8 @@ final class Call {
         }
         if (failure.is("gone") || failure.is("revoked")) {
           settle();
-        } else if (!failure.outcomeUnknown()) {
-          spent.remove(new Unclaimed.Request(path, body)); // Its refusal would be replayed.
+        } else if (neverRan || !failure.outcomeUnknown()) {
+          setKey(null); // Its refusal would be replayed.
         }
         boolean lostItsPlace = failure.is("busy") && endOfWait.nanosLeft() > 0;
         boolean mayAskAnew =
@@ -147,18 +166,21 @@ final class Call {
     return gateway.sendWait(request, gateway.attemptTimeout.plus(inLine), type);
   }
 
-  private String keyFor(Unclaimed.Request request) {
-    Unclaimed.Key key = gateway.unclaimed.take(request);
-    resumed = key != null;
-    if (!resumed) {
+  private String nextKey() {
+    Unclaimed.Key key = step == null ? null : step.key();
+    if (key == null) {
       key = new Unclaimed.Key(
           Instant.now().getEpochSecond() + "-" + UUID.randomUUID(), Deadline.now());
-    }
-    if (Unclaimed.spendsHandle(request.path())) {
-      spent.put(request, key);
+      setKey(key);
     }
     firstSent = key.firstSent();
     return key.text();
+  }
+
+  private void setKey(Unclaimed.Key key) {
+    if (step != null) {
+      step = new Unclaimed.Step(step.request(), key, step.tokenFloor());
+    }
   }
 
   private Deadline endOfStep() {

@@ -195,12 +195,21 @@ public final class Client {
   private Lease tryToHold(Call call, String path, Map<String, ?> body, boolean autoRenew)
       throws TidelockException, InterruptedException {
     long floor = tokens.floor();
-    Lease.Grant grant = call.writeOnce(path, withCondition(body), Lease.Grant.class);
+    Map<String, ?> request = withCondition(body);
+    if (path.equals("adopt") || path.equals("redeem")) {
+      Unclaimed.Step step = call.beginSpending(path, request, floor);
+      request = step.request().body();
+      floor = step.tokenFloor();
+    }
+    Lease.Grant grant = call.writeOnce(path, request, Lease.Grant.class);
     while (grant.ticket() != null) {
       call.outlastAnyOutage(); // Only this call has the ticket, which keeps rivals out.
-      Thread.sleep(call.resumed() ? 0 : grant.retryAfterMs());
-      grant = call.writeOnce(
-          "adopt", withCondition(Map.of("ticket", grant.ticket())), Lease.Grant.class);
+      request = withCondition(Map.of("ticket", grant.ticket()));
+      call.moveOnTo(request);
+      // A replayed answer may be old, so the pause counts from its request.
+      Deadline poll = call.firstSent().plus(Duration.ofMillis(grant.retryAfterMs()));
+      Thread.sleep(Math.max(poll.left().toMillis(), 0) + 1);
+      grant = call.writeOnce(path, request, Lease.Grant.class);
     }
     Lease lease = new Lease(gateway, grant, call.firstSent());
     boolean wasHandedOff =

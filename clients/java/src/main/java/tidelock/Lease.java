@@ -128,6 +128,7 @@ public final class Lease implements AutoCloseable {
     giveUp("transfer");
     Call call = new Call(gateway);
     try {
+      call.beginSpending("transfer", handle, 0);
       String ticket = call.writeOnce("transfer", handle, Transferred.class).ticket();
       call.settle();
       return ticket;

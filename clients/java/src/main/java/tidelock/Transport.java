@@ -165,6 +165,8 @@ final class Transport {
         if (!sent.complete(new Sent(response, resolved))) {
           loop.execute(() -> response.cancel(true));
         }
+      } else {
+        remember(resolved); // If every lookup is slow, no request ever goes by the name.
       }
     };
     Future<?> lookup = host.lookUp(send);

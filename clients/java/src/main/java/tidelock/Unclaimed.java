@@ -1,11 +1,13 @@
 package tidelock;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * The requests that may have spent a handle or a ticket, and whose results no caller has taken. A
- * call that asks for the same again uses the same idempotency key, and so goes on from that result.
+ * The calls that may have spent a handle or a ticket, and whose results no caller has taken. A call
+ * that asks for the same again goes on from the step at which the earlier one stopped.
  */
 final class Unclaimed {
   record Request(String path, Map<String, ?> body) {}
@@ -13,23 +15,34 @@ final class Unclaimed {
   /** Belief counts from the first send of a key, whichever call made it. */
   record Key(String text, Deadline firstSent) {}
 
-  private static final int MAX_REQUESTS = 16_384;
+  /** The key is null until it is sent. The floor is the client's from before the first call. */
+  record Step(Request request, Key key, long tokenFloor) {}
 
-  private final Map<Request, Key> keys = new LinkedHashMap<>();
+  private static final int MAX_CALLS = 16_384;
 
-  static boolean spendsHandle(String path) {
-    return path.equals("adopt") || path.equals("redeem") || path.equals("transfer");
-  }
+  private final Map<Request, Step> steps = new LinkedHashMap<>(); // By their calls' first requests.
+  private final Set<Request> underWay = new HashSet<>();
 
-  synchronized void keep(Map<Request, Key> steps) {
-    keys.putAll(steps);
-    while (keys.size() > MAX_REQUESTS) {
-      keys.remove(keys.keySet().iterator().next());
+  /**
+   * Waits until no call for the same is under way, since one that has just been interrupted may
+   * have yet to leave. Returns null if no step was left.
+   */
+  synchronized Step enter(Request first) throws InterruptedException {
+    while (!underWay.add(first)) {
+      wait();
     }
+    return steps.remove(first);
   }
 
-  /** Returns null if there is none. */
-  synchronized Key take(Request request) {
-    return keys.remove(request);
+  /** The step is null if the call leaves nothing. */
+  synchronized void leave(Request first, Step step) {
+    if (step != null) {
+      steps.put(first, step);
+    }
+    if (steps.size() > MAX_CALLS) {
+      steps.remove(steps.keySet().iterator().next());
+    }
+    underWay.remove(first);
+    notifyAll();
   }
 }

@@ -4,14 +4,16 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.junit.Assert.assertTrue;
 import static tidelock.KeepingTest.run;
 
+import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
 
-/** A holder whose gateway's name stops resolving, in a JVM of its own. KeepingTest starts it. */
+/** A holder whose gateway's name stops resolving, and then moves. KeepingTest starts its JVM. */
 final class Nameless {
   public static void main(String[] arguments) throws Exception {
     Path hosts = Files.writeString(Path.of(arguments[0]), "127.0.0.1 gateway.test\n");
@@ -27,17 +29,42 @@ final class Nameless {
     try (ServerSocket free = new ServerSocket(0)) {
       port = free.getLocalPort();
     }
-    Process gateway = new ProcessBuilder(KeepingTest.PROGRAM, "gateway", "--listen",
-        "127.0.0.1:" + port, "--certificate", hosts + ".pem", "--certificate-key", hosts + ".key")
-                          .inheritIO()
-                          .start();
+    Process gateway = startGateway("127.0.0.1:" + port, hosts);
+    Process successor = startGateway("127.0.0.2:" + port, hosts);
     try {
-      hold(new Client(URI.create("https://gateway.test:" + port), ClientTest.KEY,
-               HttpClient.newBuilder(), Duration.ofSeconds(30)),
-          hosts);
+      Client client = new Client(URI.create("https://gateway.test:" + port), ClientTest.KEY,
+          HttpClient.newBuilder(), Duration.ofSeconds(30));
+      hold(client, hosts);
+      answerSlowly(hosts, "127.0.0.2 gateway.test\n");
+      gateway.destroyForcibly().waitFor();
+      client.get("keeping/nameless");
     } finally {
       gateway.destroyForcibly();
+      successor.destroyForcibly();
     }
+  }
+
+  private static Process startGateway(String address, Path hosts) throws Exception {
+    return new ProcessBuilder(KeepingTest.PROGRAM, "gateway", "--listen", address, "--certificate",
+        hosts + ".pem", "--certificate-key", hosts + ".key")
+        .inheritIO()
+        .start();
+  }
+
+  private static void answerSlowly(Path fifo, String line) {
+    Thread resolver = new Thread(new FutureTask<Void>(() -> {
+      while (true) {
+        try (var lookup = Files.newBufferedWriter(fifo)) {
+          Thread.sleep(300);
+          lookup.write(line);
+        } catch (IOException readerHasGone) {
+          continue;
+        }
+        Thread.sleep(50); // The lookup must see the file's end.
+      }
+    }));
+    resolver.setDaemon(true);
+    resolver.start();
   }
 
   private static void hold(Client client, Path hosts) throws Exception {

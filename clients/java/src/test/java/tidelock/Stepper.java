@@ -20,7 +20,7 @@ final class Stepper {
   }
 
   public static void main(String[] arguments) throws IOException {
-    Stepper stepper = new Stepper(URI.create(arguments[0]), Long.parseLong(arguments[1]));
+    Stepper stepper = new Stepper(URI.create(arguments[0]), Long.parseLong(arguments[2]));
     Thread latest = null;
     for (Scanner lines = new Scanner(System.in); lines.hasNextLine();) {
       String[] words = lines.nextLine().split(" ");

@@ -6,7 +6,7 @@
 
 **Cause.** After 50 ms a request goes to the last address. The lookup's late answer was thrown away, so that address never changed.
 
-**Fix.** A late answer is tried and remembered like any other.
+**Fix.** A late answer is tried and remembered like any other. That alone was not enough: the request that tries a new address was itself sent to the last one after 50 ms. It now needs no lookup.
 
 **Test.** `KeepingTest.callsGoOnWhileLookupsFailOrHang`, whose gateway now moves.
 

@@ -152,7 +152,7 @@ final class Transport {
     if (selector != null && !selector.isAlive()) {
       buildClient();
     }
-    if (host == null) {
+    if (host == null || !request.uri().getHost().equals(harmless.uri().getHost())) {
       return CompletableFuture.completedFuture(new Sent(http.sendAsync(request, reader), null));
     }
     CompletableFuture<Sent> sent = new CompletableFuture<>();
@@ -263,9 +263,7 @@ final class Transport {
           loop.execute(() -> answer.completeExceptionally(failure));
         }
       });
-      if (host != null && request.uri().getHost().equals(harmless.uri().getHost())) {
-        sending.thenAcceptBoth(answer, (sent, whole) -> remember(sent.resolved()));
-      }
+      sending.thenAcceptBoth(answer, (sent, whole) -> remember(sent.resolved()));
     }
 
     /** The future of sendAsync completes in the common pool, which the program's work can fill. */

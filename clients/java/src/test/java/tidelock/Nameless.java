@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.junit.Assert.assertTrue;
 import static tidelock.KeepingTest.run;
 
+import java.io.FileWriter;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -54,7 +55,7 @@ final class Nameless {
   private static void answerSlowly(Path fifo, String line) {
     Thread resolver = new Thread(new FutureTask<Void>(() -> {
       while (true) {
-        try (var lookup = Files.newBufferedWriter(fifo)) {
+        try (var lookup = new FileWriter(fifo.toFile())) {
           Thread.sleep(300);
           lookup.write(line);
         } catch (IOException readerHasGone) {

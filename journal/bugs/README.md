@@ -158,6 +158,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-full-heap-ended-a-java-client](a-full-heap-ended-a-java-client.md): a full heap ended a Java client for good.
 - [no-release-after-a-failed-hand-off](no-release-after-a-failed-hand-off.md): a lease that could not be passed on was not released.
 - [a-holder-outlived-its-program](a-holder-outlived-its-program.md): `--hold` renewed for ever after its program was killed.
+- [slow-lookups-pinned-an-address](slow-lookups-pinned-an-address.md): slow lookups pinned Java to an old address.
 
 ## Disks and histories
 

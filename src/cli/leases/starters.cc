@@ -132,7 +132,8 @@ std::optional<std::vector<pid_t>> starters_in_proc() {
     if (ProcEntry(process.pid()).parent() != parent.pid()) return std::nullopt;
     const bool is_wrapper = process.is_wrapper(self.output());
     if (!is_wrapper) pids.push_back(process.pid());
-    if (process.was_adopted_by(parent) && (is_wrapper || (process.is_fork() && process.is_shell()))) {
+    if (process.was_adopted_by(parent) &&
+        (is_wrapper || (process.is_fork() && process.is_shell()))) {
       std::ranges::copy(possible_starters_of(process, self), std::back_inserter(pids));
       return pids;
     }

@@ -20,7 +20,10 @@ e2dc6463 has the last three behind `TIDELOCK_TRIAL`. Each ran 138 stories about 
 | **the rule above, on one clock** | 9 expected failures, and the new stories of backlogs and drained proxies | none, but [some had to change](#tests-that-changed) |
 | a whole lap of 1.8 s after every outage of a second | none | 3: handovers are late after a plain pause of the replicas or sequencers |
 | stop while no client has been heard for 1.2 s | 2: holders behind a firewall, and proxies that no file lists | 2: in a quiet cluster nothing ever expires |
-| let the clock run, and put expiries off until frontends have been well for 1 s | none | 3 handovers are late. 24 more could not be judged, since the simulator's checks take a deadline for an expiry |
+| let the clock run, and put expiries off until frontends have been well for 1 s | 1: sixty keepers behind slow disks | 4: three handovers are late, and a flapping link ends leases |
+
+For the last row we also taught `Annals` that an expiry can come after its deadline, and turned off its check of prompt turns. Four more stories failed there, which we do not count:
+three read the clock itself, and in one the prototype's answer about an overdue lease did not decode.
 
 The last is the larger rule: false alarms cannot add up over a TTL, since only a deadline that falls into one is late. We measured that on a lease of 20 s.
 

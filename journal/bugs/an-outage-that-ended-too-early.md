@@ -11,3 +11,4 @@
 **Cost.** After a power cut, or an outage of most proxies, handovers are 0.4 to 1.8 s later. A frontend that stays late after any outage of a second makes that up to 10 s. Reads go through the log for up to 640 ms of a session that begins so.
 
 **Test.** `WholeOutage.ALateRenewal…`, `ProxyOutage.AFirstWaiterThatStillSearches…`, `WholeOutage.OfTheReplicas…` and `WholeOutage.TwentyPowerCuts…`. At 3615f92 each of those twenty lost about 700 of 1,200 leases.
+On real processes, 20 power cuts beside up to 60,000 offered calls a second lost none of 4,200 leases of 3 s, renewed by hand or by the library. Without the fix, three cuts lost 20.

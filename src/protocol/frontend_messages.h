@@ -77,6 +77,9 @@ inline HeartbeatExtension extension_of(const FrontendHeartbeat& heartbeat) {
 
 // Releases 0.2 and 0.3 send zeros in its place, and ignore it.
 struct SecondExtension {
+  // A link that loses this would lose renewals too.
+  static constexpr std::size_t kSmallRequest = 128;
+
   bool loses_large_calls = false;  // As `loses_calls`, of those that say nothing about renewals.
   bool leaving = false;            // It is stopping, and sends its clients to the other frontends.
 };

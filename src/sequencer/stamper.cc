@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/frontend_messages.h"
+#include "protocol/parse_batch.h"
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
@@ -17,6 +19,14 @@ constexpr int kLeastTicksPerSession = 32;
 constexpr std::size_t kMostOpenShortTicks = 8;
 constexpr Duration kTimeToSaveNearby = 500us;
 constexpr Duration kLongestLinger = 1ms;
+
+bool has_large_request(ByteView batch) {
+  bool found = false;
+  parse_batch(batch, [&](const Request& request) {
+    found |= wire::encode(request).size() > SecondExtension::kSmallRequest;
+  });
+  return found;
+}
 
 }  // namespace
 
@@ -56,6 +66,9 @@ void Stamper::receive(const Results& results, Instant now) {
     results.parts == 0 ? lost_.note_lost(results.slot, batch->size(), now)
                        : lost_.note_executed(batch->size());
     results.parts == 0 ? room_.note_lost(batch->size(), now) : room_.note_executed(batch->size());
+    if (results.parts == 0 && has_large_request(*batch)) {
+      last_large_loss_ = std::max(last_large_loss_, results.slot);
+    }
   }
   note_answers(now);
 }
@@ -106,7 +119,7 @@ void Stamper::note_answers(Instant now) {
     calm_round_trip_.reset();
   }
   // A frontend's report also moves renewed(), but the answers that it passes are old by then.
-  if (has_served() && renewed() > clocked_ && (has_news || !lost_calls_.spare_renewals())) {
+  if (has_served() && renewed() > clocked_ && (has_news || !losses_spare_renewals())) {
     // What the clock loses to each such save would add up over a TTL.
     if (reads_.idle() && clock_.awaits_save(now))
       ticks_often_until_ = now + kNoIdleTicksAfterLateSave;

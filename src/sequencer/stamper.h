@@ -55,9 +55,12 @@ class Stamper {
   [[nodiscard]] Duration heartbeat_interval() const;
   [[nodiscard]] const Bytes* find_recent(Slot slot) const;
   [[nodiscard]] Duration time_for_backlog() const;
+  [[nodiscard]] bool losses_spare_renewals() const {
+    return lost_calls_.spare_renewals() && last_large_loss_ > answered();
+  }
   // Every renewal up to here is answered.
   [[nodiscard]] Slot renewed() const {
-    return lost_calls_.spare_renewals() ? relay_.answered() : answered();
+    return losses_spare_renewals() ? relay_.answered() : answered();
   }
   [[nodiscard]] bool has_served() const { return after_backlog_ && renewed() >= *after_backlog_; }
   [[nodiscard]] bool may_tick_rarely() const;
@@ -86,6 +89,7 @@ class Stamper {
   Bytes spare_batch_;         // Kept for its capacity.
   BatchRoom room_;
   LostBatches lost_;
+  Slot last_large_loss_;  // Of a batch with a large request.
   LostCalls lost_calls_{settings_.frontend_timeout(), began_at_};
   AnswerTimer answers_;
   Instant stamped_at_;

@@ -20,6 +20,8 @@ inline bool is_renewal(const nopaxos::Request& request) {
                           : std::holds_alternative<leases::KeepAlive>(*decoded);
 }
 
+inline bool is_large(const nopaxos::Request& request) { return wire::encode(request).size() > 128; }
+
 // One loss is bad luck. An outage begins with a second, of a batch that was stamped after the first
 // was saved. It ends when a batch as large is saved, or when none is lost for `longest_gap`.
 class SteadyLoss {
@@ -28,10 +30,7 @@ class SteadyLoss {
 
   // `saved` is where the saved log ended when the batch was stamped.
   void note_lost(nopaxos::Slot slot, ByteView batch, TrueTime stamped_at, nopaxos::Slot saved) {
-    if (harms_no_holder(batch)) {
-      last_harmless_ = slot;
-      return;
-    }
+    if (harms_no_holder(batch)) return;
     if (!run_ || stamped_at - run_->last_at > longest_gap_) run_ = Run{.first = slot};
     if (!run_->outage_from && saved >= run_->first) run_->outage_from = slot;
     run_->last_at = stamped_at;
@@ -44,7 +43,6 @@ class SteadyLoss {
   }
   void end() { *this = SteadyLoss(longest_gap_); }
 
-  [[nodiscard]] nopaxos::Slot last_harmless() const { return last_harmless_; }
   // Whether `slot` is in an outage that still lasts at `time`.
   [[nodiscard]] bool covers(nopaxos::Slot slot, TrueTime time) const {
     return run_ && run_->outage_from && slot >= *run_->outage_from &&
@@ -66,14 +64,13 @@ class SteadyLoss {
       if (is_renewal(request)) {
         loses_again |= !lost_renewals_.insert(wire::encode(request)).second;
       } else {
-        has_large |= wire::encode(request).size() > 128;
+        has_large |= is_large(request);
       }
     });
     return has_large && !loses_again;
   }
 
   Duration longest_gap_;
-  nopaxos::Slot last_harmless_;
   std::set<Bytes> lost_renewals_;
   std::optional<Run> run_;
   std::size_t least_bytes_ = nopaxos::kMaxRequestBody;

@@ -114,6 +114,11 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [members-named-the-wrong-actor](members-named-the-wrong-actor.md): a member's change named the holder, whoever had caused it.
 - [revocations-that-nobody-saw](revocations-that-nobody-saw.md): a revoked gang's members, and sharers that released at once, never showed as revoked.
 - [a-cleared-line-kept-its-gang](a-cleared-line-kept-its-gang.md): `revoke --waiters` spent its count on waiters that had joined again.
+- [long-actions-stopped-the-recorder](long-actions-stopped-the-recorder.md): two long actions in a row stopped the recording of actions.
+- [the-trail-skipped-an-adopter](the-trail-skipped-an-adopter.md): members of a gang that was adopted and soon released never showed the adopter.
+- [a-crowd-of-ended-gangs](a-crowd-of-ended-gangs.md): a free name was busy behind 70 ended gangs.
+- [a-preemptor-without-the-right](a-preemptor-without-the-right.md): a running preemptor kept its rank after it lost the admin right.
+- [a-gang-behind-a-dead-scheduler](a-gang-behind-a-dead-scheduler.md): a waiting gang got a dead scheduler's names over a second late.
 - [gangs-were-counted-loosely](gangs-were-counted-loosely.md): limits miscounted gangs, and a retry did not take one over.
 - [a-trail-went-on-from-an-unsynced-file](a-trail-went-on-from-an-unsynced-file.md): a crash and then a power cut left an unmarked hole in the trail.
 
@@ -228,6 +233,10 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [retired-calls-sank-renewals](retired-calls-sank-renewals.md): that fix dropped other holders' renewals with them.
 - [a-monitor-that-could-not-list](a-monitor-that-could-not-list.md): it served a revoked pass for as long as it reached no client port.
 - [old-passes-in-the-next-rotation](old-passes-in-the-next-rotation.md): a monitor on an old file forgot a retirement once the servers had a further key.
+- [an-old-key-file-blamed-valid-keys](an-old-key-file-blamed-valid-keys.md): a frontend took its file's word for which keys exist.
+- [searches-took-the-monitor](searches-took-the-monitor.md): one queue and one rate served all viewers and health checks.
+- [five-principals-filled-a-gateway](five-principals-filled-a-gateway.md): each took seven eighths of what was left.
+- [a-flood-of-hellos-from-one-host](a-flood-of-hellos-from-one-host.md): welcomes were not divided among a key's hosts.
 
 ## Failure detection
 
@@ -289,7 +298,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-roll-back-revived-a-key](a-roll-back-revived-a-key.md): the `accept-loss` of 0.2.0 knew nothing of a later release's revocations.
 - [records-that-were-stray-or-unread](records-that-were-stray-or-unread.md): a refused raise left a record of the longest TTL, and `init` read none.
 - [a-replaced-machine-that-stopped-elections](a-replaced-machine-that-stopped-elections.md): its pre-vote passed for its successor's.
-- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` dropped the end of the log.
+- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` drops the end of the log, and why executing it was undone.
 - [a-proxy-that-the-spare-could-not-ask](a-proxy-that-the-spare-could-not-ask.md): a spare never acted after `add-proxy`.
 - [a-restore-that-guessed-a-limit](a-restore-that-guessed-a-limit.md): it undid a `set-limit`; and a stopped backup left its draft.
 - [files-and-the-logged-members](files-and-the-logged-members.md): a spare's zone and address, a running monitor, and the founders' names.

@@ -6,7 +6,7 @@ and a wrong MTU kept a dead holder's lease for as long as anybody watched. [An e
 ## The rule
 
 Lease time counts the time in which a running holder could have renewed, and no other. A renewal must find a frontend, leave it, and be saved.
-The clock is held only on evidence that one of those three fails for *renewals*: a lost call that renews nothing, a proxy that has sent its clients on, and a save that is slow but not overdue are no such evidence.
+The clock is held only on evidence that one of those three fails for *renewals*: a lost call that renews nothing, and a proxy that has sent its clients on, are no such evidence.
 Once held by an outage, it stays held until the holders are back, and not only the servers: until every frontend has drained its urgent backlog, and a search has had time to pass every address that may be dead.
 
 The rule did not shorten the code. Each stage still needs its own sensor, and `Recovery` is a new one. It did decide what each may react to.
@@ -17,7 +17,7 @@ e2dc6463 has the last three behind `TIDELOCK_TRIAL`. Each ran 138 stories about 
 
 | rule | mends | breaks |
 |---|---|---|
-| **the rule above, on one clock** | 9 expected failures, and the new stories of backlogs and drained proxies | none, but [some had to change](#tests-that-changed) |
+| **the rule above, on one clock** | 8 expected failures (a ninth fix was [undone](bugs/false-alarms-of-lease-time.md)), and the new stories of backlogs and drained proxies | none, but [some had to change](#tests-that-changed) |
 | a whole lap of 1.8 s after every outage of a second | none | 3: handovers are late after a plain pause of the replicas or sequencers |
 | stop while no client has been heard for 1.2 s | 2: holders behind a firewall, and proxies that no file lists | 2: in a quiet cluster nothing ever expires |
 | let the clock run, and put expiries off until frontends have been well for 1 s | 1: sixty keepers behind slow disks | 4: three handovers are late, and a flapping link ends leases |
@@ -55,7 +55,10 @@ For *d* over 100 ms no rule keeps both. A rule can only choose a bound, from wha
 The last row is the same as a quiet cluster whose holders have died, so any bound there would be paid in plain use. If no rival calls before the holder returns, the two runs need not get different answers.
 An expiry that nobody has seen could then be taken back. That changes the state machine's history, and was not built.
 
-Two open issues have no such proof. A flood with no key could be dropped in the kernel if each datagram carried something that a socket filter can check, which is a new client protocol.
+The proof has limits. It does not cover `DeadProxies.DelayNoHandover`, whose holder reached a sequencer after the proxies had died, so the servers could know that it needs none.
+Nor does it cover a keep-alive that is too large for a link, which the client could split. And P8 does not force the 10 s, since an outage adds its length: we chose that cap so that one frontend cannot hold every lease, and a longer backlog can still end leases.
+
+Two more open issues have no such proof. A flood with no key could be dropped in the kernel if each datagram carried something that a socket filter can check, which is a new client protocol.
 And a failover loses the time since the last tick, which could be saved by one more tick when the failover is ordered. Neither was tried.
 
 ## Tests that changed
@@ -63,5 +66,4 @@ And a failover loses the time since the last tick, which could be saved by one m
 - Seven stories took "large stamps or results are lost" for an outage, and asserted that lease time stands still. Renewals now get through that fault. Each keeps its limit, and loses the renewals themselves instead:
   three of `OutageWithManySessions.*`, and `LeaseTime.StandsStillWhile…` (three). `LeaseTime.StandsStillThoughALostCall…` loses stamps over 200 bytes, where it lost those over 1,200.
 - `Grace.RunsOnInAnOutage` asserted [the bug](bugs/an-outage-used-up-a-grace.md), and so did the unit test `LeaseTime.WithholdsAllElapsedTime…`.
-- `SlowDisks.DelayAHandoverOnlyByTheWaitsForSaves` allowed 2.5 s in a story whose twin now passes with 1 s, and is gone.
-- The simulator's check that an outage takes at most 100 ms no longer counts two things as an outage: a large call that is lost while no renewal is lost twice, and the wait for one more save after a second of slow ones.
+- The simulator's check that an outage takes at most 100 ms no longer takes a lost large call for an outage, unless some client loses renewals with it twice.

@@ -9,7 +9,7 @@
 **Fix.** Frontends say whether they are missing a renewal, due or not, or only a large call of another kind. Only the first holds the clock. The earlier attempt went by urgency, and so missed early renewals.
 A session that loses a batch larger than any that has passed halves its batches for 5 s, so a large call goes alone (`BatchRoom`).
 
-**Cost.** Two more bytes in a heartbeat's padding, which earlier releases ignore. A frontend of 0.3.0 still stops the clock for any lost call. A session on such a link sends up to five times as many stamps, and is replaced only once some call cannot pass.
+**Cost.** One more byte in a heartbeat's padding, which earlier releases ignore. A frontend of 0.3.0 still stops the clock for any lost call. A session on such a link sends up to five times as many stamps, and is replaced only once some call cannot pass.
 
 **Test.** `LeaseTime.RunsThoughOneLargeCall…`, `LeaseTime.ALargeCallThatKeepsBeingLost…` and `LeaseTime.RunsThoughFullBatches…`. On real processes the lease now passed on after 4.4 s.
 

@@ -8,6 +8,8 @@
 
 **Fix.** [An outage lasts until the holders are back](../what-lease-time-counts.md). `Recovery` keeps the clock stopped until no frontend is late, and, if most frontends were gone, until a search has passed every address that may be dead.
 
+At first a restart of both sequencers also waited for a search, 0.8 s each time, though the proxies had kept the calls. An independent test found that. A heartbeat now says whether its frontend is new (`LeaseTime.ARestartOfAllSequencers…`).
+
 **Cost.** After a power cut, or an outage of most proxies, handovers are 0.4 to 1.8 s later. A frontend that stays late after any outage of a second makes that up to 10 s. Reads go through the log for up to 640 ms of a session that begins so.
 
 **Test.** `WholeOutage.ALateRenewal…`, `ProxyOutage.AFirstWaiterThatStillSearches…`, `WholeOutage.OfTheReplicas…` and `WholeOutage.TwentyPowerCuts…`. At 3615f92 each of those twenty lost about 700 of 1,200 leases.

@@ -8,6 +8,8 @@
 
 **Fix.** The sequencer withholds only time in which slots are answered, and so a key can be used. The state machine is unchanged.
 
-**Cost.** A stolen key's grace ends later by the length of an outage.
+At first every wait of over 95 ms was an outage, and an independent test found that uneven disks then doubled a grace. A wait of up to 2 s now counts while a majority of the replicas is heard (`Grace.EndsOnTimeThoughSlowSyncs…`).
+
+**Cost.** A stolen key's grace ends later by the length of an outage, or of syncs beyond 2 s. Disks that hang take 2 s from a grace.
 
 **Test.** `WholeOutage.UsesUpNoGrace`, `Grace.LosesNothingToAnOutageThatDelays…`, and `Grace.StandsStillInAnOutage`, which replaces a test of the opposite.

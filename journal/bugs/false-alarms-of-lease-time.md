@@ -9,15 +9,19 @@ One of 20 s was 1.1 s late if slow syncs came and went, and 2.3 s later than the
 
 | it took for an outage | now |
 |---|---|
-| a proxy that had sent its clients to another | Its heartbeat says that it is leaving, and it does not count while another proxy runs. If none does, its clients may have nowhere to go, so it is awaited as before. |
-| the wait for a slow disk | After a second of slow saves, the next is overdue only after one sync, up to 300 ms, as long as a majority of the replicas is heard. |
+| a proxy that had sent its clients to another | Its heartbeat says that it is leaving, and it does not count while another proxy is in service. If none is, its clients may have nowhere to go, so it is awaited as before. |
 | a renewal that waited 150 ms for the first slow saves | One slow save excuses that, where it took a second of them. |
 | a blinking link behind frontends that kept the calls | If clients reached a frontend during the outage, the clock is slow for 100 ms afterwards, and not for the outage's length. |
 | the silence in the sequencer's own pause | It does not count as a failure of the link. |
 
-**Cost.** If disks that were slow already then hang, that takes one sync from a lease, up to 300 ms, where it took 95.
-Holders that a blinking link cuts off while others are heard get less time: [that lost](a-flapping-link.md) no lease of 3 s, but 2 in 160 of 1 s.
+**Cost.** Holders that a blinking link cuts off while others are heard get less time: [that lost](a-flapping-link.md) no lease of 3 s, but 2 in 160 of 1 s.
 
-**Test.** `DrainedProxies.*`, `SlowDisks.DelayAHandoverOnlyByAFewCalls…`, `SlowDisks.ThatComeAndGo…`, `BlinkingLink.DelaysAHandoverOnlyByItsOutages`, and the assertion in `StarvedSequencers.*`.
+**Test.** `DrainedProxies.*`, `SlowDisks.ThatComeAndGo…`, `BlinkingLink.DelaysAHandoverOnlyByItsOutages`, and the assertion in `StarvedSequencers.*`.
 
-**Still open.** Each pause of the sequencers costs about 10 ms more than its length, since the clock skips the whole turn.
+**A fix that was undone.** After a second of slow saves, the clock ran for one sync after each, up to 300 ms. That mended the syncs of 150 ms, but disks that then hung took as much from a lease, against P5d.
+Until the save comes, a slow disk and a hung one look the same, so one clock cannot keep both promises.
+
+**What the first fix broke.** An independent test found that it expired running holders' leases. A proxy that was out of service counted as the one that stays, and the stopped ones were forgotten if the other then died.
+Their 30 s now run on unseen, so a sequencer that starts meanwhile awaits them. `DrainedProxies.AreAwaited…` has both cases.
+
+**Still open.** Syncs of over 95 ms slow lease time. Each pause of the sequencers costs about 10 ms more than its length, since the clock skips the whole turn.

@@ -82,6 +82,7 @@ struct SecondExtension {
 
   bool loses_large_calls = false;  // As `loses_calls`, of those that say nothing about renewals.
   bool leaving = false;            // It is stopping, and sends its clients to the other frontends.
+  bool is_new = false;             // It has yet to hear of any session.
 };
 
 inline SecondExtension second_extension_of(const FrontendHeartbeat& heartbeat) {

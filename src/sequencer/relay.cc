@@ -60,8 +60,7 @@ void Relay::receive(ReplicaIndex from, const Votes& votes, Instant now) {
 
   upheld_at_ = std::max(upheld_at_, majority_voted_since());
   const Duration took = now - at(saved_.next()).stamped_at;
-  last_saves_ = {took, last_saves_[0], last_saves_[1]};
-  last_gaps_ = {now - std::exchange(saved_at_, now), last_gaps_[0], last_gaps_[1]};
+  last_time_to_save_ = took;
   slow_since_ = took > kSlowSave ? std::min(slow_since_, now) : kNever;
   time_to_save_ += (std::min(took, 2 * time_to_save_ + 1ms) - time_to_save_) / 8;
   least_time_to_save_ = std::min(took, least_time_to_save_ + kLeastTimeCreep);

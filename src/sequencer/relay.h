@@ -47,14 +47,9 @@ class Relay {
   [[nodiscard]] const RequestCounts& answered_requests() const { return answered_requests_; }
   [[nodiscard]] std::size_t open_slots() const { return slots_.size(); }
   [[nodiscard]] Duration usual_time_to_save() const { return time_to_save_; }
-  [[nodiscard]] Duration last_time_to_save() const { return last_saves_[0]; }
+  [[nodiscard]] Duration last_time_to_save() const { return last_time_to_save_; }
   [[nodiscard]] bool last_save_was_slow() const { return slow_since_ != kNever; }
   [[nodiscard]] bool saves_slowly(Instant now) const { return slow_since_ < now - 1s; }
-  // How long slow disks make us wait for the next save. A stall makes at most two saves slow, and
-  // distance leaves no gaps between them.
-  [[nodiscard]] Duration time_to_sync() const {
-    return std::min(std::ranges::min(last_saves_), std::ranges::max(last_gaps_));
-  }
   // What distance and the disks take, without the losses and the queues.
   [[nodiscard]] Duration least_time_to_save() const { return least_time_to_save_; }
 
@@ -102,9 +97,7 @@ class Relay {
   Instant executed_at_;
   Slot expected_;  // Results up to here should have come.
   Duration time_to_save_{};
-  std::array<Duration, 3> last_saves_{};  // How long they took, the latest first.
-  std::array<Duration, 3> last_gaps_{};   // Before each of them.
-  Instant saved_at_ = began_at_;
+  Duration last_time_to_save_{};
   Duration least_time_to_save_{};
   Instant slow_since_ = kNever;  // Every save has been slow.
   Duration longest_turn_;        // Of a busy leader.

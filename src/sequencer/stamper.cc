@@ -154,9 +154,7 @@ void Stamper::advance(Agenda& agenda, Events& events, const ReplicaSet& reaches)
   lost_.postpone_until_saved(now - loss_interval_ / 2, relay_.answered());
   lost_.forget_if_none_since(now - loss_interval_, relay_.answered());
   note_answers(now);
-  // Replicas that have fallen silent are not waiting for their disks.
-  const bool awaits_disks = relay_.saves_slowly(now) && relay_.group().is_majority(reaches);
-  clock_.expect_saves_in(awaits_disks ? relay_.time_to_sync() : 0ns, now);
+  clock_.set_hears_replicas(relay_.group().is_majority(reaches), now);
   const auto next_round_at = [&] {
     if (!queue_.empty()) return std::max(stamped_at_ + linger(), backpressure_.next_stamp_at());
     const Instant tick_at = stamped_at_ + tick_interval();

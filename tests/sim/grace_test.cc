@@ -73,6 +73,17 @@ TEST_F(Grace, EndsOnTimeThoughEverySyncIsSlow) {
   EXPECT_FALSE(old_key_works());
 }
 
+TEST_F(Grace, EndsOnTimeThoughSlowSyncsComeAndGo) {
+  rotate();
+  for (int i = 0; i < 7; ++i, cluster.run_for(100ms)) {
+    for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(300ms);
+    cluster.run_for(700ms);
+    for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(0ms);
+  }
+  cluster.run_for(500ms);
+  EXPECT_FALSE(old_key_works());
+}
+
 TEST_F(Grace, EndsOnTimeThoughOneLargeCallKeepsBeingLost) {
   ClientHost& stubborn = cluster.add_client({.retry_for = 1h});
   ASSERT_TRUE(cluster.await(stubborn.acquire("first"))->granted());

@@ -359,15 +359,24 @@ TEST_F(DrainedProxies, DelayNoHandoverWhileOneStays) {
   EXPECT_EQ(holders->worst_standing(), Standing::kHeld);
 }
 
-TEST_F(DrainedProxies, AreNotAwaitedAfterEachSequencerHasRestarted) {
+TEST_F(DrainedProxies, AreAwaitedIfTheOneThatStaysIsOutOfService) {
+  cluster.trap(to(cluster.proxies()[2]) && !with_clients());
+  for (int i = 0; i < 32; ++i, cluster.run_for(1s)) visitor.read(leases::Get{"printer"});
   stop({0, 1});
-  for (int i = 0; i < 2; ++i, cluster.run_for(1s)) {
-    SequencerHost& sequencer = cluster.sequencer();
-    sequencer.crash();
-    cluster.run_for(1s);
-    sequencer.start();
-  }
-  EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
+  cluster.run_for(6s);
+  for (const int index : {0, 1}) cluster.proxies()[index].start();
+  cluster.run_for(3s);
+  EXPECT_EQ(holders->worst_standing(), Standing::kLapsed);
+}
+
+TEST_F(DrainedProxies, AreAwaitedAgainIfTheOneThatStaysRunsOnlyForAMoment) {
+  cluster.proxies()[2].crash();
+  cluster.run_for(32s);
+  cluster.proxies()[2].start();
+  stop({0, 1});
+  cluster.run_for(500ms);
+  cluster.proxies()[2].crash();
+  EXPECT_EQ(worst_standing_after_an_outage(), Standing::kLapsed);
 }
 
 TEST_F(DrainedProxies, AreAwaitedIfNoneStays) {

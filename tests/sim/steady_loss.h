@@ -56,13 +56,13 @@ class SteadyLoss {
     TrueTime last_at{};
   };
 
-  // A large request explains the loss, and no renewal has been lost with one before.
+  // A large request explains the loss, and no client has lost a renewal with one before.
   bool harms_no_holder(ByteView batch) {
     bool has_large = false;
     bool loses_again = false;
     nopaxos::parse_batch(batch, [&](const nopaxos::Request& request) {
       if (is_renewal(request)) {
-        loses_again |= !lost_renewals_.insert(wire::encode(request)).second;
+        loses_again |= !lost_renewals_.insert(wire::encode(request.caller.connection)).second;
       } else {
         has_large |= is_large(request);
       }
@@ -71,7 +71,7 @@ class SteadyLoss {
   }
 
   Duration longest_gap_;
-  std::set<Bytes> lost_renewals_;
+  std::set<Bytes> lost_renewals_;  // Their connections.
   std::optional<Run> run_;
   std::size_t least_bytes_ = nopaxos::kMaxRequestBody;
 };

@@ -47,7 +47,7 @@ void Pace::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, Insta
     const Duration unspent = std::max(entry.needed_until, now) - now;
     entry.heard_since = now - (was_there ? kLongestOutage : unspent);
     if (may_have_holders && (was_there || most_proxies_are_silent_)) {
-      note_return(heartbeat.in_service, now);
+      note_return(heartbeat.in_service || (was_there && !second.is_new), now);
     }
   }
   // A proxy that keeps crashing counts for no longer than it ran. Its clients came from elsewhere.
@@ -63,9 +63,10 @@ void Pace::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, Insta
 }
 
 // While the frontends were gone, nothing kept the holders' calls, so those have yet to come. But a
-// frontend that returns in service shows that only this sequencer was away.
-void Pace::note_return(bool in_service, Instant now) {
-  if (in_service) {
+// frontend that returns in service, or is older than we are, shows that only this sequencer was
+// away.
+void Pace::note_return(bool was_up, Instant now) {
+  if (was_up) {
     note_heard_elsewhere(now);
     recovery_.end();
   } else if (heard_elsewhere_at_ < now - settings_.frontend_timeout()) {
@@ -146,7 +147,8 @@ std::size_t Pace::dead_addresses() const {
 // A proxy that stops cleanly is not awaited, as long as its clients have another to go to.
 void Pace::judge_goodbyes() {
   const bool one_stays = std::ranges::any_of(frontends_, [](const auto& each) {
-    return each.first.node().role == Role::kProxy && !each.second.silent && !each.second.leaving;
+    const auto& [frontend, entry] = each;
+    return frontend.node().role == Role::kProxy && !entry.silent && (entry.serves || entry.late);
   });
   for (auto& [frontend, entry] : frontends_) {
     entry.left = one_stays && (entry.silent ? entry.left : entry.leaving);
@@ -191,7 +193,10 @@ void Pace::judge_proxies(Instant now) {
     if (frontend.node().role != Role::kProxy) continue;
     ++heard;
     prolong(entry.needed_until);
-    if (entry.left) continue;
+    if (entry.left) {  // Its half minute goes on, in case the others fail.
+      latest = std::max(latest, entry.needed_until);
+      continue;
+    }
     // Sooner than it is taken off the list, so that an outage takes only 100 ms from a lease.
     const bool overdue = now - entry.heard_at > 7 * settings_.heartbeat_interval;
     count(entry.silent, entry.silent || !entry.serves || overdue,

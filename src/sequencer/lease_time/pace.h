@@ -73,7 +73,7 @@ class Pace {
 
   void start(Instant now);
   void end_wait_by(Instant end, bool is_fresh);
-  void note_return(bool in_service, Instant now);
+  void note_return(bool was_up, Instant now);
   void sum_up_lost_calls();
   void judge_goodbyes();
   [[nodiscard]] std::size_t dead_addresses() const;  // That a searching client may try in vain.

@@ -22,11 +22,15 @@ class ServiceClock {
  public:
   // Several ticks, so that a late save does not stop the clock.
   static constexpr Duration kRunsAfterSave = 95ms;
-  static constexpr Duration kSlowestSave = 300ms;  // Slower disks make renewals late.
-  static constexpr std::uint32_t kStopped = ~0U;   // A slowdown that leaves nothing of a turn.
+  // For a key's grace, a longer wait for the disks is an outage.
+  static constexpr Duration kSlowestSave = 2s;
+  static constexpr std::uint32_t kStopped = ~0U;  // A slowdown that leaves nothing of a turn.
 
   ServiceClock(Duration least_pause, Instant now)
-      : least_pause_(least_pause), since_(now), runs_until_(now), answers_until_(now) {}
+      : least_pause_(least_pause),
+        since_(now),
+        runs_until_(now),
+        answers_until_(now - kSlowestSave) {}
 
   [[nodiscard]] Duration read(Instant now) const { return reading_ + served(now) / slowdown_; }
   [[nodiscard]] bool awaits_save(Instant now) const { return now > runs_until_; }
@@ -40,10 +44,10 @@ class ServiceClock {
     restart(now);
     answers_until_ = now + kRunsAfterSave;
   }
-  // How long the next save should take. A slow disk is no outage until its save is overdue.
-  void expect_saves_in(Duration time, Instant now) {
+  // While it does, a wait for an answer is a wait for their disks, and keys can be used.
+  void set_hears_replicas(bool hears, Instant now) {
     restart(now);
-    patience_ = std::max(time - kRunsAfterSave, 0ns);
+    patience_ = hears ? kSlowestSave - kRunsAfterSave : 0ns;
   }
   // Call it at every turn. 1 is full speed.
   void set_slowdown(std::uint32_t slowdown, Instant now) {
@@ -67,8 +71,7 @@ class ServiceClock {
  private:
   [[nodiscard]] Duration served(Instant now) const {
     if (now - since_ > least_pause_) return {};
-    const Instant until = runs_until_ + std::min(patience_, kSlowestSave - kRunsAfterSave);
-    return std::max(std::min(now, until) - since_, 0ns);
+    return std::max(std::min(now, runs_until_) - since_, 0ns);
   }
   [[nodiscard]] Duration answering(Instant now) const {
     return std::max(std::min(now, answers_until_ + patience_) - since_, 0ns);

@@ -66,14 +66,6 @@ TEST_F(LeaseTime, WithholdsNothingForAnOutage) {
   EXPECT_EQ(clock.take_withheld(now), 0ms);
 }
 
-TEST_F(LeaseTime, RunsUntilASlowSaveIsOverdueButNotForEver) {
-  clock.expect_saves_in(150ms, now);
-  clock.note_save(now += 1min);
-  EXPECT_EQ(clock.read(now), 150ms);
-  clock.expect_saves_in(5s, now);
-  EXPECT_EQ(clock.read(now + 1min), 150ms + ServiceClock::kSlowestSave);
-}
-
 TEST_F(LeaseTime, ATickWithTheMostWithheldIsStillATick) {
   for (const Duration reading : {Duration((1LL << 56) - 1), Duration(1LL << 56), Duration::max()}) {
     EXPECT_TRUE(is_tick(wire::encode(BatchHeader{reading, most_withheld_beside(reading)})));

@@ -25,6 +25,7 @@ class Annals {
 
   void begin_slot(Duration lease_time);
   void on_config(const nopaxos::ClusterConfig& config) { version_ = config.version; }
+  [[nodiscard]] nopaxos::ClusterVersion version() const { return version_; }
   void on_write(const leases::Operation& operation, const leases::Result& result);  // Once each.
   // Every copy, since this works out for itself which may take effect.
   void on_keep_alive(const leases::KeepAlive& request, const leases::KeptAlive& answer);

@@ -22,4 +22,5 @@ A first version failed about one run in twenty under load. It sent no route whil
 **Cost.** An idle client exchanges two datagrams in 10 s, and an idle Go client now reads its clock every 100 ms, as one with a lease does. A frontend keeps 8 more bytes for each connection, and takes at least 80 ms to stop. It still stops after 2 s, however large its table.
 
 **Still open: a replacement soon after a crash.** `replaced_frontends.py restarted` passed 20 of 20 runs, and then failed in a full run of the tests on a busy machine. The quiet client had had 12 s to check in.
-That is not traced, so the case is expected to fail.
+It failed again in 2 of 16 runs beside a build, and in none of 164 with a packet trace. In one traced run a sequencer that the client had reached sent no farewell.
+So its controller may have killed it for a stall, which would be the crash within 10 s that is described above. That is not shown, and the case is expected to fail.

@@ -1,0 +1,15 @@
+# What the fixes since 3615f92 cost
+
+**Method.** `tidelock bench bench/workloads/peak-loss.toml`, on a virtual machine with 32 AMD EPYC cores. Each commit ran alternately with 3615f92, three times, and every run is listed in its order. No run had a violation.
+
+| commit | p50, ms | p99, ms | seconds that the virtual cores waited for the host |
+|---|---|---|---|
+| 3615f92 | 1.32, 1.24, 1.48 | 8.2, 3.2, 5.8 | not kept |
+| 1229bdd2: the libraries, the gateway and recoveries | 1.34, 1.55, 2.02 | 4.5, 6.7, 7.5 | not kept |
+| 3615f92 | 56, 542, 139 | 544, 2,068, 1,012 | 222, 326, 214 |
+| 2de70cab: cluster version 3 and lease time | 657, 2,683, 1,802 | 1,711, 5,594, 4,003 | 313, 354, 309 |
+
+The first pair differs by less than its noise. In the second, the host gave the machine only 11 to 16 cores' time, so both commits were overloaded.
+2de70cab was slower in each round, and also waited longer for the host in each. So those runs neither show a cost nor rule one out.
+
+Each bug's file has its costs in availability, formats and protocol.

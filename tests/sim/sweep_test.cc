@@ -25,6 +25,9 @@ constexpr std::uint64_t kMatrixSeeds = 20;
 constexpr std::uint64_t kMatrixSeeds = 200;
 #endif
 
+// Only the trial of version 2 can fire this probe.
+constexpr const char* kLeavesVersion2 = "version 2 is being left";
+
 TEST(Sweep, EverySeedKeepsEveryPromiseAndEveryProbeFires) {
   const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, 16U);
   Sweep result = sweep(1, seeds_for(cores), cores);
@@ -39,7 +42,7 @@ TEST(Sweep, EverySeedKeepsEveryPromiseAndEveryProbeFires) {
   for (const auto& [seed, violation] : result.violations) {
     ADD_FAILURE() << "tidelock-sim --seed " << seed << " --trace\n" << violation;
   }
-  EXPECT_THAT(result.silent_probes(), testing::IsEmpty());
+  EXPECT_THAT(result.silent_probes(), testing::ElementsAre(kLeavesVersion2));
 }
 
 TEST(Sweep, EveryPromiseIsKeptAtVersion2AndThroughItsUpgrade) {
@@ -49,6 +52,7 @@ TEST(Sweep, EveryPromiseIsKeptAtVersion2AndThroughItsUpgrade) {
     ADD_FAILURE() << "tidelock-sim --trial '" << kVersion2Trial << "' --seed " << seed << "\n"
                   << violation;
   }
+  EXPECT_THAT(result.silent_probes(), testing::Not(testing::Contains(kLeavesVersion2)));
 }
 
 TEST(Sweep, ServiceGoesOnThroughRandomLastingFaults) {

@@ -79,10 +79,12 @@ inline HeartbeatExtension extension_of(const FrontendHeartbeat& heartbeat) {
 struct SecondExtension {
   // A link that loses this would lose renewals too.
   static constexpr std::size_t kSmallRequest = 128;
+  static constexpr Duration kYouth = 10s;  // No recovery from a power cut lasts longer.
 
   bool loses_large_calls = false;  // As `loses_calls`, of those that say nothing about renewals.
   bool leaving = false;            // It is stopping, and sends its clients to the other frontends.
   bool is_new = false;             // It has yet to hear of any session.
+  Duration young_for{};            // kYouth, less all the time that it has been in service.
 };
 
 inline SecondExtension second_extension_of(const FrontendHeartbeat& heartbeat) {

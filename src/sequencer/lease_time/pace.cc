@@ -1,8 +1,10 @@
 #include "sequencer/lease_time/pace.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "sequencer/lease_time/service_clock.h"
 
@@ -60,29 +62,33 @@ void Pace::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, Insta
   entry.serves = heartbeat.in_service && !heartbeat.urgent_late;
   entry.late = heartbeat.in_service && heartbeat.urgent_late;
   entry.leaving = second.leaving;
+  entry.served_for =
+      SecondExtension::kYouth - std::clamp(second.young_for, 0ns, SecondExtension::kYouth);
 }
 
 // While the frontends were gone, nothing kept the holders' calls, so those have yet to come. But a
 // frontend that returns in service, or is older than we are, shows that only this sequencer was
 // away.
 void Pace::note_return(bool was_up, Instant now) {
+  frontends_may_be_new_ = true;
   if (was_up) {
     note_heard_elsewhere(now);
     recovery_.end();
   } else if (heard_elsewhere_at_ < now - settings_.frontend_timeout()) {
-    recovery_.begin(/*clients_search=*/true);
+    recovery_.begin(Recovery::kLongestLap);
   }
 }
 
 void Pace::note_new_cluster() {
   is_new_cluster_ = true;
+  frontends_may_be_new_ = false;
   recovery_.end();
 }
 
 void Pace::observe_replicas(bool linked, Instant now) {
   flapping_.observe(linked, now);
   if (linked && std::exchange(linked_at_, now) < now - settings_.timing().outage) {
-    recovery_.begin(/*clients_search=*/false);
+    recovery_.begin(/*search=*/0ns);
   }
 }
 
@@ -126,10 +132,26 @@ void Pace::update(bool sequencers_frontends_fail, Instant now) {
     return each.second.silent && now >= std::max(each.second.needed_until, awaited_until_);
   });
   renewals_unserved_ = failing_since_ != kNever || sequencers_frontends_fail;
+  if (frontends_may_be_new_) recover_with_new_frontends();
   if (recovery_.goes_on() && hears_majority_ && (any_serves || any_late)) {
     if (!renewals_unserved_) recovery_.search_for(elapsed, dead_addresses());
     recovery_.serve_for(elapsed, any_late);
   }
+}
+
+// A frontend that is in service may have started only just before this sequencer first heard it. So
+// the frontends themselves say for how long the holders have been able to find half of them.
+void Pace::recover_with_new_frontends() {
+  std::vector<Duration> served;
+  for (const auto& [frontend, entry] : frontends_) {
+    const bool counts = needed_proxies_ == 0 || frontend.node().role == Role::kProxy;
+    if (counts && entry.in_service()) served.push_back(entry.served_for);
+  }
+  const std::size_t half = std::max<std::size_t>((needed_proxies_ + 1) / 2, 1);
+  if (served.size() < half) return;
+  std::ranges::sort(served, std::greater{});
+  recovery_.resume(served[half - 1], dead_addresses());
+  frontends_may_be_new_ = false;
 }
 
 // Where there are proxies, clients need not be able to reach the sequencers.
@@ -137,7 +159,7 @@ std::size_t Pace::dead_addresses() const {
   std::set<Node> live;
   for (const auto& [frontend, entry] : frontends_) {
     const bool counts = settings_.proxies == 0 || frontend.node().role == Role::kProxy;
-    if (counts && !entry.silent && (entry.serves || entry.late)) live.insert(frontend.node());
+    if (counts && entry.in_service()) live.insert(frontend.node());
   }
   const std::size_t all =
       settings_.proxies + std::ranges::count(settings_.listed_sequencers(), true);
@@ -148,7 +170,7 @@ std::size_t Pace::dead_addresses() const {
 void Pace::judge_goodbyes() {
   const bool one_stays = std::ranges::any_of(frontends_, [](const auto& each) {
     const auto& [frontend, entry] = each;
-    return frontend.node().role == Role::kProxy && !entry.silent && (entry.serves || entry.late);
+    return frontend.node().role == Role::kProxy && entry.in_service();
   });
   for (auto& [frontend, entry] : frontends_) {
     entry.left = one_stays && (entry.silent ? entry.left : entry.leaving);
@@ -207,6 +229,7 @@ void Pace::judge_proxies(Instant now) {
     count(true, true, awaited_until_);
   }
   failing_since_ = 2 * failing > needed ? std::min(failing_since_, now) : kNever;
+  needed_proxies_ = needed;
   most_proxies_are_silent_ = 2 * silent > needed;
   awaits_proxies_for_.reset();
   // A minority that died long ago must not cut short a successor's wait for the others.

@@ -69,11 +69,15 @@ class Pace {
     bool leaving = false;  // By its last heartbeat.
     bool left = false;     // Its clients have gone to the other proxies.
     LostCalls::Report loses = LostCalls::Report::kNothing;
+    Duration served_for{};  // Since it started, and at most SecondExtension::kYouth.
+
+    [[nodiscard]] bool in_service() const { return !silent && (serves || late); }
   };
 
   void start(Instant now);
   void end_wait_by(Instant end, bool is_fresh);
   void note_return(bool was_up, Instant now);
+  void recover_with_new_frontends();
   void sum_up_lost_calls();
   void judge_goodbyes();
   [[nodiscard]] std::size_t dead_addresses() const;  // That a searching client may try in vain.
@@ -96,7 +100,9 @@ class Pace {
   Instant no_detour_until_ = Instant::min();
   std::optional<Duration> awaits_proxies_for_;
   LostCalls::Report lost_calls_ = LostCalls::Report::kNothing;
+  std::size_t needed_proxies_ = 0;  // That some clients may depend on.
   bool most_proxies_are_silent_ = false;
+  bool frontends_may_be_new_ = false;  // From their return, until half of them are in service.
   bool is_new_cluster_ = false;
   bool renewals_unserved_ = false;
   bool hears_majority_ = true;

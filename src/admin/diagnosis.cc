@@ -392,7 +392,8 @@ class Diagnosis {
           "`tidelock shorten-wait --help`");
     }
     if (status_.sequencers[*status_.active_sequencer()]->status.slows_lease_time) {
-      add("leases expire late, because frontends are silent, or late with due renewals",
+      add("leases expire late, because frontends are silent, late with due renewals, or just back "
+          "from an outage",
           "this ends by itself once most proxies are up, and the group keeps up with the renewals");
     }
     if (leader.leases_full) {

@@ -37,6 +37,11 @@ void Sequencer::receive(Node from, const Message& message, Instant now) {
   if (const auto* upstream = std::get_if<Upstream>(&message)) {
     return receive_from_frontend(from, *upstream, std::nullopt, now);
   }
+  if (const auto* ending = std::get_if<SessionEnding>(&message);
+      ending != nullptr && from.role == Role::kSequencer) {
+    if (stamper_ && ending->session == latest_.number) stamper_->expect_end(now);
+    return;
+  }
   if (from.role != Role::kReplica || from.index >= kMaxReplicas) {
     return events_.count(Event::kMessageDropped);
   }
@@ -227,6 +232,7 @@ bool Sequencer::hears_majority() const {
 
 void Sequencer::take_over(SessionNumber replaces, Reason reason) {
   urged_because_ = reason;
+  warns_predecessor_ = reason == Reason::kFailover && urgently_replacing_ != replaces;
   urgently_replacing_ = replaces;
   urged_at_ = agenda_.now();
   apply_at_ = {};
@@ -246,7 +252,7 @@ SequencerStatus Sequencer::status() const {
     status.answered = stamper_->answered();
     status.stalled = stamper_->lapsed() || status.answered == latest_.opened_at ||
                      stamper_->unanswered_for(agenda_.now()) > timing_.outage;
-    status.slows_lease_time = directory_.pace().is_slow(agenda_.now());
+    status.slows_lease_time = directory_.pace().slowdown(agenda_.now()) > 1;
     status.requests_in_flight = stamper_->requests_in_flight();
   }
   return status;
@@ -308,6 +314,11 @@ void Sequencer::apply_for_session() {
   const bool urgent = urgently_replacing_ == latest_.number;
   const Duration interval = urgent ? timing_.resend_interval : timing_.offer_interval;
   if (!agenda_.every(interval, apply_at_)) return;
+  // An operator's failover can wait for the next round, so that the old session's time is saved.
+  if (urgent && std::exchange(warns_predecessor_, false) &&
+      latest_.sequencer_index != self_.index) {
+    return network_.send(sequencer_node(latest_.sequencer_index), SessionEnding{latest_.number});
+  }
   // For a moment after a new session, frontends still report the last sequencer's fault.
   const bool settled = agenda_.now() - learnt_at_ > settings_.frontend_timeout();
   network_.multicast(

@@ -93,8 +93,9 @@ class Sequencer {
   std::optional<SessionNumber> urgently_replacing_;
   Reason urged_because_ = Reason::kFailover;
   Instant urged_at_;
-  TimeOfEach pinged_at_{};  // A ping is a reply, so it shows that the link works both ways.
-  TimeOfEach heard_at_{};   // A replica that gets its stamps from its peers still votes.
+  bool warns_predecessor_ = false;  // Before the first urgent offer.
+  TimeOfEach pinged_at_{};          // A ping is a reply, so it shows that the link works both ways.
+  TimeOfEach heard_at_{};           // A replica that gets its stamps from its peers still votes.
   std::array<SessionNumber, kMaxReplicas> session_of_{};  // From each replica's last ping.
   Instant apply_at_;
   bool retiring_ = false;

@@ -98,8 +98,10 @@ bool Stamper::may_tick_rarely() const {
 // would add up, so a young session ticks more often, unless it follows a stall. But ticks that
 // filled their window early would be answered in bursts, and a leader takes the gaps for stalls.
 Duration Stamper::tick_interval() const {
-  if (may_tick_rarely()) return std::max(settings_.tick_interval, kIdleTick);
   const bool has_room = relay_.open_slots() < kMostOpenShortTicks;
+  if (has_room && stamped_at_ < may_end_until_)
+    return std::min(settings_.tick_interval, kShortestTick);
+  if (may_tick_rarely()) return std::max(settings_.tick_interval, kIdleTick);
   if (!calm_round_trip_ || !has_room) return settings_.tick_interval;
   const Duration share_of_age = (stamped_at_ - began_at_) / kLeastTicksPerSession;
   return std::min(settings_.tick_interval, std::max(share_of_age, kShortestTick));

@@ -36,6 +36,9 @@ class Stamper {
   // For a session that follows no stall. Its clock starts without the usual margin.
   void expect_backlog_after(std::optional<Duration> round_trip) { calm_round_trip_ = round_trip; }
 
+  // The session may end at any moment, and the time since its last tick would be lost.
+  void expect_end(Instant now) { may_end_until_ = now + settings_.heartbeat_interval; }
+
   // It stamps nothing more, but still answers what it has stamped.
   void lapse() { lapsed_ = true; }
   [[nodiscard]] bool lapsed() const { return lapsed_; }
@@ -94,6 +97,7 @@ class Stamper {
   AnswerTimer answers_;
   Instant stamped_at_;
   Instant ticks_often_until_ = stamped_at_;  // Even if the cluster is idle.
+  Instant may_end_until_ = Instant::min();
   Instant spoke_at_;
   WallTime date_;
   WallTime stamped_date_;

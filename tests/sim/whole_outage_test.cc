@@ -48,8 +48,8 @@ TEST(WholeOutage, TheMajorityThatStoppedFirstResumesAfterASlowShutdown) {
 }
 
 // Every server dies when 100 leases have 350 ms left, and their holders ask to renew during the
-// outage. Only the first `prompt` proxies start again.
-std::ptrdiff_t late_renewals_lost(std::size_t prompt) {
+// outage. The replicas start again, and then `start_frontends` runs.
+std::ptrdiff_t late_renewals_lost(const std::function<void(Cluster&)>& start_frontends) {
   Cluster cluster({.proxies = 8});
   cluster.run_for(10s);
   std::vector<std::pair<ClientHost*, CallPtr>> holders;
@@ -69,22 +69,60 @@ std::ptrdiff_t late_renewals_lost(std::size_t prompt) {
   cluster.run_for(5s);
   for (ReplicaHost& replica : cluster.replicas()) replica.start();
   cluster.run_for(1s);
-  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
-  for (std::size_t i = 0; i < prompt; ++i) cluster.proxies()[i].start();
+  start_frontends(cluster);
   return std::ranges::count_if(renewals, [&](const CallPtr& renewal) {
     return cluster.await(renewal)->as<leases::Renewed>() == nullptr;
   });
 }
 
 TEST(WholeOutage, ALateRenewalKeepsItsLeaseThoughHalfOfTheProxiesStayDown) {
-  ASSERT_EQ(late_renewals_lost(8), 0);
-  EXPECT_EQ(late_renewals_lost(4), 0);
+  const auto lost_with = [](std::size_t proxies) {
+    return late_renewals_lost([&](Cluster& cluster) {
+      for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
+      for (std::size_t i = 0; i < proxies; ++i) cluster.proxies()[i].start();
+    });
+  };
+  ASSERT_EQ(lost_with(8), 0);
+  EXPECT_EQ(lost_with(4), 0);
+}
+
+// The second sequencer finds the proxies in service, as it would after a restart of its own.
+TEST(WholeOutage, ALateRenewalKeepsItsLeaseThoughASequencerStartsLateAndTakesOver) {
+  for (const Duration late : {30ms, 100ms, 250ms, 500ms}) {
+    const std::ptrdiff_t lost = late_renewals_lost([&](Cluster& cluster) {
+      SequencerHost& first = cluster.sequencers()[0];
+      SequencerHost& second = cluster.sequencers()[1];
+      first.start();
+      for (std::size_t i = 0; i < 4; ++i) cluster.proxies()[i].start();
+      while (!first.status().active) cluster.run_for(1ms);
+      cluster.run_for(late);
+      second.start();
+      cluster.run_for(5ms);
+      second.take_over(first.status().session.number);
+      cluster.run_for(100ms);
+      EXPECT_TRUE(second.status().active);
+    });
+    EXPECT_EQ(lost, 0) << late / 1ms;
+  }
+}
+
+TEST(WholeOutage, StatusShowsThatLeaseTimeAwaitsTheSearch) {
+  late_renewals_lost([](Cluster& cluster) {
+    for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
+    for (ProxyHost& proxy : cluster.proxies()) proxy.start();
+    cluster.run_for(600ms);
+    EXPECT_TRUE(cluster.sequencer().status().slows_lease_time);
+    cluster.run_for(1s);
+    EXPECT_FALSE(cluster.sequencer().status().slows_lease_time);
+  });
 }
 
 // The holders are in the zone of one proxy of three, and each has a second of its leases left when
 // the servers fail. Their renewals then need over 2 s to pass that proxy, while the others are
 // idle.
-std::ptrdiff_t lost_behind_a_backlog(std::uint64_t seed, bool frontends_die_too) {
+std::ptrdiff_t lost_behind_a_backlog(
+    std::uint64_t seed, bool frontends_die_too,
+    const std::function<void(Cluster&)>& after_the_start = [](Cluster&) {}) {
   Cluster cluster({.seed = seed, .settings = {.flow = {.window = {16, 16}}}, .proxies = 3});
   cluster.trap(with_clients() && !touching(cluster.proxies()[0]));
   std::vector<ClientHost*> hosts;
@@ -115,6 +153,7 @@ std::ptrdiff_t lost_behind_a_backlog(std::uint64_t seed, bool frontends_die_too)
   cluster.run_for(3s);
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(20ms);
   for (Server* server : servers) server->start();
+  after_the_start(cluster);
   const auto by_hand = std::ranges::count_if(renewals, [&](const CallPtr& renewal) {
     return cluster.await(renewal)->as<leases::Renewed>() == nullptr;
   });
@@ -127,6 +166,20 @@ TEST(WholeOutage, TwentyPowerCutsLoseNoLeaseBehindOneProxysBacklog) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     EXPECT_EQ(lost_behind_a_backlog(seed, /*frontends_die_too=*/true), 0) << seed;
   }
+}
+
+TEST(WholeOutage, ASequencerThatStartsAfterTheSearchStillAwaitsOneProxysBacklog) {
+  const auto replace_the_sequencer = [](Cluster& cluster) {
+    cluster.run_for(800ms);
+    SequencerHost& late = cluster.standby();
+    late.crash();
+    late.start();
+    cluster.run_for(5ms);
+    late.take_over(cluster.sequencer().status().session.number);
+    cluster.run_for(300ms);
+    EXPECT_TRUE(late.status().active);
+  };
+  EXPECT_EQ(lost_behind_a_backlog(1, /*frontends_die_too=*/true, replace_the_sequencer), 0);
 }
 
 TEST(WholeOutage, OfTheReplicasLosesNoLeaseBehindOneProxysBacklog) {

@@ -29,6 +29,7 @@ class ServiceClock {
   ServiceClock(Duration least_pause, Instant now)
       : least_pause_(least_pause),
         since_(now),
+        awake_since_(now),
         runs_until_(now),
         answers_until_(now - kSlowestSave) {}
 
@@ -69,9 +70,16 @@ class ServiceClock {
   }
 
  private:
+  static constexpr Duration kLongestRest = 10ms;  // Between two turns, with default settings.
+
+  // A pause begins only when the next turn is due. But a process that has hardly run since its last
+  // pause was not resting.
   [[nodiscard]] Duration served(Instant now) const {
-    if (now - since_ > least_pause_) return {};
-    return std::max(std::min(now, runs_until_) - since_, 0ns);
+    const Duration rest =
+        std::clamp((since_ - awake_since_ - least_pause_) / 16, 0ns, kLongestRest);
+    const Instant end =
+        now - since_ > least_pause_ ? since_ + floor<std::chrono::milliseconds>(rest) : now;
+    return std::max(std::min({now, end, runs_until_}) - since_, 0ns);
   }
   [[nodiscard]] Duration answering(Instant now) const {
     return std::max(std::min(now, answers_until_ + patience_) - since_, 0ns);
@@ -79,6 +87,7 @@ class ServiceClock {
   void restart(Instant now) {
     reading_ += served(now) / slowdown_;
     answering_ += answering(now);
+    if (now - since_ > least_pause_) awake_since_ = now;
     since_ = std::max(since_, now);
   }
 
@@ -88,6 +97,7 @@ class ServiceClock {
   Duration taken_{};
   Duration patience_{};
   Instant since_;
+  Instant awake_since_;
   Instant runs_until_;
   Instant answers_until_;
   std::uint32_t slowdown_ = 1;

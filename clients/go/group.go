@@ -5,6 +5,7 @@ import "time"
 const (
 	seatsInGroup = 256
 	maxJoins     = 48 // In one keep-alive.
+	fewJoins     = 12 // A keep-alive with this many fits the 576 bytes that IPv4 guarantees, on every link.
 )
 
 // An occupant is a lease that renews itself, or a place in line.
@@ -71,7 +72,8 @@ type group struct {
 	who      *identity // Under which the seats were joined.
 	call     uint64    // Zero unless a keep-alive is out.
 	sentAt   Instant
-	giveUpAt Instant // Never, unless the call names places, or someone who has left.
+	isLarge  bool    // The call has more than fewJoins.
+	giveUpAt Instant // Never, unless the call is large, or names places or someone who has left.
 	named    []*seat
 
 	waitedInVain time.Duration // What the last call was allowed, if it was given up.
@@ -79,6 +81,10 @@ type group struct {
 
 // A frontend answers a call's copies itself, so only a new call shows that a waiter lives.
 const placesAskAnewAfter = 10 * time.Second
+
+// A link may drop large datagrams, and lease time stands still for everybody while a renewal keeps being
+// lost. A failover takes less than this.
+const largeCallIsLostAfter = 400 * time.Millisecond
 
 func newGroup(all *keepAlives, index int) *group {
 	g := &group{all: all, session: all.session, index: index, phase: uint64(randomOpaque()), pause: pollInterval, giveUpAt: never}
@@ -159,6 +165,9 @@ func (g *group) setTimer() {
 func (g *group) ring() {
 	if g.session.now >= g.giveUpAt {
 		g.waitedInVain = g.giveUpAt.Sub(g.sentAt)
+		if g.isLarge {
+			g.all.joinsFewUntil = g.session.now.Add(time.Minute)
+		}
 		g.giveUpCall()
 	}
 	available := g.all.available()
@@ -211,6 +220,9 @@ func (g *group) send() {
 		asked.Places = maskOf(g.named)
 		g.giveUpAt = now.Add(placesAskAnewAfter)
 	}
+	if g.isLarge = len(asked.Joins) > fewJoins; g.isLarge {
+		g.giveUpAt = now.Add(largeCallIsLostAfter)
+	}
 	g.who, g.sentAt = g.session.identity, now
 	g.call = g.session.dispatcher.call(encode[request](asked), true, g.onAnswer)
 	for _, s := range g.seats { // Round trips may be too long for all the joins to go in turn.
@@ -239,7 +251,7 @@ func (g *group) patience(s *seat) time.Duration {
 // Without its join, a seat's bit could renew whoever sat there before.
 func (g *group) name(s *seat, asked *keepAlive) {
 	if !s.joined {
-		if len(asked.Joins) == maxJoins {
+		if len(asked.Joins) == g.all.mostJoins() {
 			return
 		}
 		asked.Joins = append(asked.Joins, join{s.number, s.handle})

@@ -68,6 +68,19 @@ func TestOneKeepAliveRenewsAGroupAndBeliefCountsFromItsFirstCopy(t *testing.T) {
 	equal(t, []any{second.Beat, len(second.Joins), second.Leases}, []any{uint64(2), 0, seats(0, 1)})
 }
 
+func TestALargeKeepAliveThatGetsNoAnswerIsSplit(t *testing.T) {
+	c := keepingAlive(t)
+	var leases []*Lease
+	for token := Token(1); token <= 20; token++ {
+		leases = append(leases, c.hold(token)...)
+	}
+	equal(t, len(c.fallDue(leases...).keepAlive.Joins), 20)
+	first := c.next()
+	equal(t, len(first.keepAlive.Joins), fewJoins)
+	c.answer(first, keptAlive{Kept: first.keepAlive.Leases, Sum: fewJoins * (fewJoins + 1) / 2})
+	equal(t, len(c.next().keepAlive.Joins), 20-fewJoins)
+}
+
 func TestALeaseThatWasNotKeptAsksWhyAndJoinsAgain(t *testing.T) {
 	c := keepingAlive(t)
 	leases := c.hold(10, 20, 30)

@@ -16,6 +16,8 @@ type keepAlives struct {
 	probe     uint64  // The call that asks whether it has them now, or zero.
 	accepted  bool    // The latest answer was no refusal.
 	stopped   bool
+
+	joinsFewUntil Instant // A large keep-alive has gone unanswered.
 }
 
 type pool struct {
@@ -26,6 +28,13 @@ type pool struct {
 // A frontend of release 0.2 would charge a keep-alive as much as the costliest request.
 func (k *keepAlives) available() bool {
 	return k.refusedAt == never && k.session.identity != nil && k.session.dispatcher.heardMembers
+}
+
+func (k *keepAlives) mostJoins() int {
+	if k.session.now < k.joinsFewUntil {
+		return fewJoins
+	}
+	return maxJoins
 }
 
 // take gives out the lowest free seat, unless the client is being closed.

@@ -14,6 +14,9 @@ using leases::Seat;
 
 // A frontend answers a call's copies itself, so only a new call shows that a waiter lives.
 constexpr Duration kPlacesAskAnewAfter = 10s;
+// A link may drop large datagrams, and lease time stands still for everybody while a renewal keeps
+// being lost. A failover takes less than this.
+constexpr Duration kLargeCallIsLostAfter = 400ms;
 
 Group::Group(KeepAlives& all, std::uint32_t index)
     : all_(all),
@@ -132,11 +135,13 @@ void Group::send(Instant now) {
       const Slot& slot = slots_[seat];
       if (slot.occupant == nullptr || slot.alone || slot.named) continue;
       const bool rides = slot.due <= next || (slot.fresh && joins_early);
-      if (due_only ? slot.due <= now : rides) name(static_cast<Seat>(seat), request);
+      if (due_only ? slot.due <= now : rides) name(static_cast<Seat>(seat), request, now);
     }
   }
   sent_at_ = now;
   if (!request.places.empty()) give_up_at_ = now + kPlacesAskAnewAfter;
+  is_large_ = request.joins.size() > KeepAlives::kFewJoins;
+  if (is_large_) give_up_at_ = now + kLargeCallIsLostAfter;
   call_ = client_.connection().call(
       request, now, [this](leases::Result&& result, Instant at) { on_answer(result, at); },
       nopaxos::Priority::kUrgent);
@@ -161,11 +166,11 @@ Instant Group::next_keep_alive(Instant now) const {
 }
 
 // Without its join, a seat's bit could renew whoever sat there before.
-void Group::name(Seat seat, leases::KeepAlive& request) {
+void Group::name(Seat seat, leases::KeepAlive& request, Instant now) {
   Slot& slot = slots_[seat];
   const leases::Handle handle = slot.occupant->handle();
   if (!slot.joined) {
-    if (request.joins.size() == leases::kMaxJoins) return;
+    if (request.joins.size() == all_.most_joins(now)) return;
     request.joins.push_back({seat, handle});
   }
   leases::add_seat(slot.is_place() ? request.places : request.leases, seat);
@@ -244,6 +249,7 @@ void Group::on_answer(const leases::Result& result, Instant now) {
 // Those that it named are still due, and a later keep-alive bars its copies.
 void Group::give_up_call(Instant now) {
   if (is_out()) waited_in_vain_ = std::min(now, give_up_at_) - sent_at_;
+  if (is_out() && is_large_ && now >= give_up_at_) all_.note_large_loss(now);
   client_.connection().cancel(std::exchange(call_, {}));
   give_up_at_ = kNever;
   for (Slot& slot : slots_) slot.named = false;

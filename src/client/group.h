@@ -52,7 +52,7 @@ class Group {
   void prefetch_occupant(std::size_t seat) const;
   void send(Instant now);
   [[nodiscard]] Instant next_keep_alive(Instant now) const;
-  void name(leases::Seat seat, leases::KeepAlive& request);
+  void name(leases::Seat seat, leases::KeepAlive& request, Instant now);
   void on_answer(const leases::Result& result, Instant now);
   [[nodiscard]] const leases::KeptAlive* checked(const leases::Result& result) const;
   void send_due_alone(bool all, Instant now);
@@ -73,7 +73,8 @@ class Group {
   leases::ClientId identity_;  // Under which the seats were joined.
   nopaxos::CallId call_;
   Instant sent_at_;
-  Instant give_up_at_ = kNever;  // Once the call names someone who has left.
+  bool is_large_ = false;        // The call has more than kFewJoins.
+  Instant give_up_at_ = kNever;  // If the call is large, or names someone who has left.
   Duration waited_in_vain_{};    // What the last call was allowed, if it was given up.
   std::vector<Named> named_;
   Instant wake_at_ = kNever;

@@ -56,6 +56,10 @@ Group& KeepAlives::group_with_room(bool for_place) {
   return *groups[first];
 }
 
+std::size_t KeepAlives::most_joins(Instant now) const {
+  return now < joins_few_until_ ? kFewJoins : leases::kMaxJoins;
+}
+
 void KeepAlives::note_room(std::uint32_t group) {
   std::size_t& first = pools_[group % pools_.size()].first_with_room;
   first = std::min(first, group / pools_.size());

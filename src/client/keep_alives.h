@@ -75,6 +75,8 @@ class KeepAlives {
  public:
   // A cluster that has refused keep-alives is asked again at most this often.
   static constexpr Duration kProbeInterval = 10s;
+  // A keep-alive with this many fits the 576 bytes that IPv4 guarantees, on every link.
+  static constexpr std::size_t kFewJoins = 12;
 
   explicit KeepAlives(Client& client);
   KeepAlives(const KeepAlives&) = delete;
@@ -98,6 +100,8 @@ class KeepAlives {
   };
 
   [[nodiscard]] Group& group_with_room(bool for_place);
+  [[nodiscard]] std::size_t most_joins(Instant now) const;  // In one keep-alive.
+  void note_large_loss(Instant now) { joins_few_until_ = now + 1min; }
   void note_room(std::uint32_t group);
   [[nodiscard]] leases::KeepAlive begin(std::uint32_t group);
   void note_answer(const leases::Result& result, Instant now);
@@ -109,6 +113,7 @@ class KeepAlives {
   leases::Beat last_beat_;
   std::optional<Instant> refused_at_;  // Until the cluster is found to have keep-alives.
   nopaxos::CallId probe_;
+  Instant joins_few_until_ = Instant::min();
   bool accepted_ = false;  // The latest answer was no refusal.
 };
 

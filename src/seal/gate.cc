@@ -20,6 +20,11 @@ const std::optional<Key>& connection_root(const KeyShare& cluster, nopaxos::Call
   return only_reads ? cluster.proxies : cluster.root_of(caller.credential);
 }
 
+nopaxos::ConnectionId marked(nopaxos::ConnectionId id, const Watchword& watchword) {
+  const std::uint64_t word = std::bit_cast<std::uint32_t>(watchword.word);
+  return {id.low, word << 32 | (id.high & UINT32_MAX)};
+}
+
 bool is_signed_with(const Key& secret, const Hello& hello) {
   return equal_in_constant_time(bytes_of(hello.proof), bytes_of(hello_proof(secret, hello)));
 }
@@ -30,7 +35,9 @@ Gate::Gate(RoleKeys keyring, HelloQuota quota, HelloQuota assured)
     : nonce_{.lane = static_cast<std::uint32_t>(random_word()) | kSequencerLanes,
              .counter = random_word()},
       hello_quota_(std::move(quota)),
-      assured_hellos_(std::move(assured)) {
+      assured_hellos_(std::move(assured)),
+      watchword_{*peek<Watchword::Word>(bytes_of(derive(keyring.naming, "watchword"))),
+                 keyring.began_at_version_3()} {
   rekey(std::move(keyring));
 }
 
@@ -97,15 +104,21 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, ByteView host, I
   const auto agreed = identities_.at(cluster->epoch).agree(client);
   if (!agreed) return Dropped{Drop::kMalformed};
   // Anyone may name another's public key, but only its owner can read the welcome.
-  const Key hash = derive(keyring_.naming, "id", {bytes_of(client)});
-  const nopaxos::ConnectionId id{hash[0].value,
-                                 writes ? hash[1].value : nopaxos::kReadOnlyConnection};
+  const nopaxos::ConnectionId id = connection_of(client, writes);
   const nopaxos::Caller caller{id, credential};
   const Grant grant{id, connection_key(connection_root(*cluster, caller).value(), caller, source)};
   hello_reply_.clear();
   seal_with(welcome_key(principal, *agreed, client),
             {.kind = Kind::kWelcome, .id = hello.prefix.id}, bytes_of(grant), hello_reply_);
   return HelloReply{hello_reply_};
+}
+
+// A client keeps its id through an upgrade, so the ids of an older cluster have no watchword.
+nopaxos::ConnectionId Gate::connection_of(const PublicKey& client, bool writes) const {
+  const Key hash = derive(keyring_.naming, "id", {bytes_of(client)});
+  if (!writes) return {hash[0].value, nopaxos::kReadOnlyConnection};
+  const nopaxos::ConnectionId id{hash[0].value, hash[1].value};
+  return keyring_.began_at_version_3() ? marked(id, watchword_) : id;
 }
 
 RateLimit& Gate::welcomes_of(ByteView host) {
@@ -161,7 +174,12 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
     return rejector_.reject(datagram, Drop::kForged, now);
   }
 
-  if (!connection) connection = &table_.add(caller.connection);
+  if (!connection) {
+    const nopaxos::ConnectionId id = caller.connection;
+    connection = &table_.add(id);
+    // A frontend of an earlier release may have welcomed it.
+    watchword_.in_ids &= id.high == nopaxos::kReadOnlyConnection || id == marked(id, watchword_);
+  }
   connection->window.record(header->counter);
   table_.note_heard(*connection, now);
   // Replies follow the newest datagram, so a straggler cannot bring back an old key or address.

@@ -18,6 +18,7 @@
 #include "seal/keys.h"
 #include "seal/packet.h"
 #include "seal/rejector.h"
+#include "seal/watchword.h"
 
 namespace tidelock::seal {
 
@@ -78,6 +79,7 @@ class Gate {
   void vouch_for_keys_until(Instant end) { keys_current_until_ = end; }
   // From now on, clients of a version before kClientVersion get a rejection that says so.
   void refuse_old_clients(bool refuses = true) { refuses_old_clients_ = refuses; }
+  [[nodiscard]] const Watchword& watchword() const { return watchword_; }
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
   [[nodiscard]] const Connection& connection(std::size_t index) const { return table_.at(index); }
   [[nodiscard]] std::size_t recent_connections(Instant now) const { return table_.recent(now); }
@@ -103,6 +105,7 @@ class Gate {
     return now < keys_current_until_ ? rejector_.reject(datagram, why, now) : Dropped{why};
   }
   Opened on_hello(ByteView datagram, ByteView source, ByteView host, Instant now);
+  [[nodiscard]] nopaxos::ConnectionId connection_of(const PublicKey& client, bool writes) const;
   RateLimit& welcomes_of(ByteView host);
   ByteView challenge(const Hello& hello, const Key& principal, const Cookie& cookie);
   [[nodiscard]] bool is_too_crowded_for(nopaxos::Credential credential, Instant now);
@@ -124,7 +127,8 @@ class Gate {
   std::array<Instant, 61> last_appointments_{};  // By key, so that one cannot book all the others'.
   std::vector<RateLimit> welcomes_{1024};        // By a hash of the host.
   std::uint64_t welcomes_salt_ = random_word();
-  HelloCookies cookies_;
+  Watchword watchword_;
+  HelloCookies cookies_{watchword_.word};
   Bytes hello_reply_;
   Rejector rejector_;
 };

@@ -7,14 +7,16 @@
 namespace tidelock::seal {
 namespace {
 
-Cookie cookie_for(const Key& secret, const Hello& hello, ByteView source) {
-  const ByteView covered = bytes_of(hello).substr(0, offsetof(Hello, cookie));
-  return *peek<Cookie>(bytes_of(derive(secret, "cookie", {covered, source})));
-}
-
 std::uint64_t first_word(const Cookie& cookie) { return *peek<std::uint64_t>(bytes_of(cookie)); }
 
 }  // namespace
+
+Cookie HelloCookies::cookie_for(const Key& secret, const Hello& hello, ByteView source) const {
+  const ByteView covered = bytes_of(hello).substr(0, offsetof(Hello, cookie));
+  Cookie cookie = *peek<Cookie>(bytes_of(derive(secret, "cookie", {covered, source})));
+  std::ranges::copy_backward(watchword_, cookie.end());
+  return cookie;
+}
 
 Cookie HelloCookies::issue(const Hello& hello, ByteView source, Instant now) {
   expire(now);

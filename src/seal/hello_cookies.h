@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "seal/packet.h"
+#include "seal/watchword.h"
 
 namespace tidelock::seal {
 
@@ -22,6 +23,8 @@ class HelloCookies {
   // A cookie is valid for at least one period, which must be longer than any round trip.
   static constexpr Duration kPeriod = 2s;
 
+  explicit HelloCookies(Watchword::Word watchword) : watchword_(watchword) {}
+
   [[nodiscard]] Cookie issue(const Hello& hello, ByteView source, Instant now);
   // Whether the hello's cookie was issued here for this hello and source, and is still usable.
   [[nodiscard]] bool is_fresh(const Hello& hello, ByteView source, Instant now);
@@ -34,8 +37,10 @@ class HelloCookies {
     absl::flat_hash_set<std::uint64_t> spent;  // The first 64 bits of those spent in this period.
   };
 
+  [[nodiscard]] Cookie cookie_for(const Key& secret, const Hello& hello, ByteView source) const;
   void expire(Instant now);
 
+  Watchword::Word watchword_;
   std::array<Period, 2> periods_;  // The current one, and the one before.
   Instant period_ends_at_;
 };

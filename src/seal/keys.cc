@@ -73,6 +73,8 @@ nopaxos::ClusterVersion Keyring::least_version() const {
   return keys.back().has_roles() ? nopaxos::kVersion2 : nopaxos::kVersion1;
 }
 
+bool RoleKeys::began_at_version_3() const { return naming.back().value == kVersion3Mark; }
+
 void Keyring::add_key() {
   if (keys.back().has_roles()) return add_key_with_roles();
   keys.push_back({keys.back().epoch + 1, new_cluster_secret(Roles::kWithout)});

@@ -87,6 +87,7 @@ struct RoleKeys {
   // It has that credential's right to read. If the current key has roles, it has no other.
   [[nodiscard]] PrincipalKey issue_for_reading(nopaxos::Credential credential) const;
   [[nodiscard]] WordHash secret_hash() const;  // For leases::hash_secrets().
+  [[nodiscard]] bool began_at_version_3() const;
 
   friend bool operator==(const RoleKeys&, const RoleKeys&) = default;
 };

@@ -362,6 +362,14 @@ TEST_F(FloodedSocket, ExpiresNoLeaseHoweverMuchIsDropped) {
   EXPECT_LT(holders.worst_standing(), Standing::kLost);
 }
 
+TEST_F(FloodedSocket, StrangersDelayNoHandoverHoweverMuchTheySend) {
+  Flood keyless = flood(60'000);
+  keyless.credential = kStranger;
+  const Flooder flooder(cluster, keyless);
+  EXPECT_TRUE(handover.is_done_within(100ms));
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+}
+
 TEST_F(FloodedSocket, DelaysNoHandoverThoughAThirdIsDropped) {
   const Flooder flooder(cluster, flood(7500));
   const bool on_time = handover.is_done_within(1s);
@@ -425,7 +433,6 @@ TEST(SlowDisks, ExpireNoLeaseOfAClientThatFillsOnlyItsOwnWindow) {
   EXPECT_LT(keeper.worst_standing(), Standing::kLost);
 }
 
-// Each pause also loses the wait for the turn that it delays, which is up to a heartbeat.
 TEST(StarvedSequencers, DelayAHandoverOnlyByTheirPauses) {
   Cluster cluster;
   const Holders holders(cluster, 20);
@@ -435,10 +442,8 @@ TEST(StarvedSequencers, DelayAHandoverOnlyByTheirPauses) {
     cluster.run_for(60ms);
     for (SequencerHost& sequencer : cluster.sequencers()) sequencer.resume();
   }
-  const bool on_time = handover.is_done_within(55 * 60ms + 100ms);
-  ASSERT_TRUE(handover.is_done_within(55 * 75ms));
-  ASSERT_EQ(holders.worst_standing(), Standing::kHeld);
-  KNOWN_ISSUE(on_time);
+  EXPECT_TRUE(handover.is_done_within(55 * 60ms + 100ms));
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
 }
 
 // Running holders' renewals are lost with the rest, so they need the clock to be slow.

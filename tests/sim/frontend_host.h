@@ -11,6 +11,9 @@
 
 namespace tidelock::sim {
 
+// Marks a datagram whose sender has no key. A real frontend's Gate would drop it.
+inline constexpr nopaxos::Credential kStranger{UINT64_MAX};
+
 // A server that runs the real frontend, on a thread of its own. Clients reach it in plaintext. Each
 // of their datagrams takes the thread some time, and waits in a socket while the thread is busy.
 class FrontendHost : public Server, private frontend::Outlet {

@@ -50,6 +50,55 @@ TEST(Shedding, TheKernelDropsJustWhatMayWait) {
   EXPECT_EQ(receive(shed.size()), shed);
 }
 
+TEST(Shedding, TheKernelScreensOutJustWhatIsFromStrangers) {
+  const auto with_word = [](Bytes datagram, std::size_t offset, ByteView word) {
+    return datagram.replace(offset, word.size(), word);
+  };
+  const Bytes urgent = with_counter(seal::kClientVersionTag + 1);
+  const Bytes read_only = with_word(urgent, seal::Watchword::kInMessages, "\xff\xff\xff\xff");
+  const Bytes last = with_word(urgent, seal::Watchword::kInMessages, "word");
+  for (const auto& [in_ids, sheds] : {std::pair{true, false}, {true, true}, {false, false}}) {
+    const seal::Watchword watchword{{'w', 'o', 'r', 'd'}, in_ids};
+    std::set<Bytes> strangers{"TL", Bytes(100, 'x'), with_cookie({1}), with_cookie({}) + "x",
+                              urgent.substr(0, urgent.size() - 1)};
+    std::set<Bytes> clients{with_cookie({}), read_only,
+                            with_word(with_cookie({1}), seal::Watchword::kInHello, "word")};
+    (in_ids ? strangers : clients).insert(urgent);
+    net::UdpSocket socket(net::Address::resolve("127.0.0.1:0"));
+    ASSERT_TRUE(socket.set_filter(filter_that(/*screens=*/true, sheds, watchword)));
+    for (const std::set<Bytes>* datagrams : {&strangers, &clients}) {
+      for (const Bytes& each : *datagrams) {
+        EXPECT_EQ(is_from_stranger(each, watchword), datagrams == &strangers);
+        socket.send(socket.address(), each);
+      }
+    }
+    socket.send(socket.address(), last);
+    std::set<Bytes> received;
+    for (net::Inbox inbox; received.erase(last) == 0;) {
+      for (const net::Datagram& each : inbox.receive(socket)) {
+        if (each.peer == socket.address()) received.emplace(each.bytes);
+      }
+    }
+    if (sheds) std::erase_if(clients, may_wait);
+    EXPECT_EQ(received, clients);
+  }
+}
+
+TEST(Shedding, ScreensForASecondOnceStrangersFillTheSocket) {
+  frontend::Triage triage(100);
+  triage.note_fill(0.6, Instant(0ms));
+  EXPECT_FALSE(triage.screens());
+  for (int i = 0; i < 10; ++i) triage.note_read(/*may_wait=*/false, /*from_stranger=*/true);
+  triage.note_fill(0.4, Instant(1ms));
+  EXPECT_FALSE(triage.screens());
+  triage.note_fill(0.6, Instant(2ms));
+  triage.note_fill(0, Instant(1s));
+  EXPECT_TRUE(triage.screens());
+  EXPECT_EQ(triage.blindly(7), 0);
+  triage.note_fill(0, Instant(1002ms));
+  EXPECT_FALSE(triage.screens());
+}
+
 TEST(Shedding, LeavesAThirdOfTheReadsToWhatMayWait) {
   frontend::Triage triage(100);
   int ordinary = 0;

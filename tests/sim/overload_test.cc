@@ -152,16 +152,11 @@ TEST(Overload, AFleetStaysNormalThroughoutAFlood) {
   KNOWN_ISSUE(!misses(81400150176, "flood-of-calls", "the fleet is normal again"));
 }
 
-// Expected to fail. A proxy packs a burst of renewals into one large datagram at every retry, and
-// other calls are lost with it. One run in a hundred misses, so a pass does not show a fix.
+// Few runs of this fleet have such a burst. LossyProxy.ABurstThatKeepsBeingLost... forces one.
 TEST(Overload, AFleetIsSoonNormalThoughAProxyKeepsLosingABurst) {
   const auto& scenario = *std::ranges::find(scenarios(), "large-datagrams-lost", &Scenario::name);
   Cluster cluster(draw_fleet_plan(930099552, scenario));
-  const std::vector<std::string> missed = run_fleet(cluster).misses;
-  for (const std::string& miss : missed) {
-    ASSERT_TRUE(miss.starts_with("the fleet is normal again")) << miss;
-  }
-  if (!missed.empty()) GTEST_SKIP() << "failed as expected, a known issue: " << missed.front();
+  for (const std::string& miss : run_fleet(cluster).misses) ADD_FAILURE() << miss;
 }
 #endif
 

@@ -523,6 +523,25 @@ TEST(LossyProxy, KeepsItsClientsIfItLosesLittle) {
   }
 }
 
+// The burst fills a Forward that the link drops, and comes back in every round.
+TEST(LossyProxy, ABurstThatKeepsBeingLostTakesNoOtherCallWithIt) {
+  Cluster cluster({.proxies = 1});
+  const Holders holders(cluster, 200);
+  ASSERT_EQ(holders.at(cluster.proxies()[0]), 200);
+  ClientHost& bob = holders.one_at(cluster.proxies()[0]);
+  cluster.trap(from(cluster.proxies()[0]) && !with_clients() && larger_than(300));
+  for (int i = 0; i < 23; ++i) bob.read(leases::Get{fmt::format("job/{}", i)});
+  cluster.run_for(50ms);
+  std::vector<CallPtr> others;
+  for (ClientHost& client : cluster.clients()) {
+    if (&client != &bob) others.push_back(client.read(leases::Get{"printer"}));
+    cluster.run_for(cluster.world().random.between(100us, 1ms));
+  }
+  cluster.run_for(30ms);
+  const auto waits = [](const CallPtr& call) { return call->as<leases::Lease>() == nullptr; };
+  EXPECT_EQ(std::ranges::count_if(others, waits), 0);
+}
+
 TEST(FullProxyNetworks, ThreeOfFourLetNoBeliefLapse) {
   Standing worst = Standing::kHeld;
   for (std::uint64_t seed = 1; seed <= 8 && worst < Standing::kLapsed; ++seed) {

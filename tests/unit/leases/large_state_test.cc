@@ -164,6 +164,18 @@ TEST_F(LargeState, LeasesThatExpireTogetherAreRecordedAtOverAThirdOfAMillionASec
   EXPECT_EQ(leases(), before - kDoomed);
 }
 
+// The line has an alarm of its own, so it does not wait for the sweep.
+TEST_F(LargeState, AWaiterGetsALeaseThatExpiresJustBehindManyOthersAtOnce) {
+  constexpr int kDoomed = 128'000;
+  hold_all(ada, 0, kDoomed, {1s});
+  bob.hold("own", {1001ms});
+  const Handle place = cat.queue("own", {1s});
+  service.pass(1s - 1ms);
+  service.pass(kTick);
+  ASSERT_GT(leases(), kDoomed / 2);
+  EXPECT_TRUE(is<Granted>(cat.write(Confirm{place})));
+}
+
 TEST_F(LargeState, AnExpiryDoesNotWaitBehindManyThatExpiredTogetherEvenOnARestoredMachine) {
   constexpr int kDoomed = 128'000;
   hold_all(ada, 0, kDoomed - 16, {1s});

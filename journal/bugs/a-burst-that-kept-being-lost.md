@@ -9,6 +9,8 @@ The frontends were only 50% busy, so this is not one of the [overloads](failover
 The proxy packs lost calls together again, and fills the datagram with newer ones. So it lost some 300 such `Forward`s a second for 1.2 s, and other clients' calls with them.
 The burst's own client moved on, and had its answers after 480 ms. Most others stayed: their small calls were answered in the end, and a proxy that gets no replies to its heartbeats has no new route to give.
 
-**Still open.** No fix was tried. Sending calls that were lost twice in smaller datagrams might help, but would add datagrams in every overload.
+**Fix.** Calls that have been lost twice share no `Forward` with newer calls. The burst itself is not cut into pieces, which would add many datagrams in every overload. Its client moves on, as before.
 
-**Test.** `Overload.AFleetIsSoonNormalThoughAProxyKeepsLosingABurst` is expected to fail. Only 1 of 100 runs of that fleet misses the bound, so any change can make it pass without mending it.
+**Cost.** At most one more datagram in each round that repeats such a call.
+
+**Test.** `LossyProxy.ABurstThatKeepsBeingLost…` forces the burst. Before the fix, 6 of 199 other clients' calls were caught in it. The seed no longer showed the bug, and is an ordinary test.

@@ -14,4 +14,17 @@ A session that loses a batch larger than any that has passed halves its batches 
 **Test.** `LeaseTime.RunsThoughOneLargeCall…`, `LeaseTime.ALargeCallThatKeepsBeingLost…` and `LeaseTime.RunsThoughFullBatches…`. On real processes the lease now passed on after 4.4 s.
 
 **Still open.** The replicas keep trying other leaders and sequencers for that call, six views a second at first, and each try is a short outage. In the simulator a lease of 3 s lasts 5.5 to 7 s.
-To stop trying would leave the call hanging wherever only the last candidate has a sound link. And a keep-alive that names dozens of new leases is both large and a renewal, so it still stops the clock.
+To stop trying would leave the call hanging wherever only the last candidate has a sound link.
+
+## A large keep-alive
+
+**Who found it.** An independent reader, who saw that the proof of a conflict between P7 and P8 does not cover it.
+
+**Cause.** A keep-alive with 48 joins has about 1,000 bytes, and is a renewal. Its client repeated it for ever, so the clock stood still for as long.
+
+**Fix.** The C++ and Go clients give up a keep-alive of over 12 joins after 400 ms, and put at most 12 in each for a minute. The story's handover is now 1.2 s late: those 400 ms, and the 800 ms until the frontend drops the call.
+Always sending 12 would spare that delay. But a full group would need 22 round trips to join, where it needs 6, and a distant holder of many leases would fall back to plain renewals.
+
+**Cost.** An outage of 400 ms that meets such a keep-alive also makes its client join in small steps for a minute. A client of 0.3.0 still stops the clock.
+
+**Test.** `LeaseTime.RunsThoughOneLargeKeepAlive…` and `TestALargeKeepAliveThatGetsNoAnswerIsSplit`.

@@ -14,3 +14,18 @@ At first a restart of both sequencers also waited for a search, 0.8 s each time,
 
 **Test.** `WholeOutage.ALateRenewal…`, `ProxyOutage.AFirstWaiterThatStillSearches…`, `WholeOutage.OfTheReplicas…` and `WholeOutage.TwentyPowerCuts…`. At 3615f92 each of those twenty lost about 700 of 1,200 leases.
 On real processes, 20 power cuts beside up to 60,000 offered calls a second lost none of 4,200 leases of 3 s, renewed by hand or by the library. Without the fix, three cuts lost 20.
+
+## A sequencer that started late
+
+**Who found it.** A rerun of those power cuts on starved cores, which lost leases in 3 runs of 5.
+
+**Cause.** Only a sequencer that had seen the frontends start knew of the recovery. One that started a moment later found them in service, as after a restart of its own. If it then took over, lease time ran at once.
+
+**Fix.** A heartbeat says for how long its frontend has been in service, up to 10 s. Once half of the frontends serve, a sequencer works out from that how much of the search and of the 10 s is left.
+`status` and `tidelock_sequencer_slows_lease_time` now also show a recovery.
+
+**Cost.** Five bytes of a heartbeat's padding. Frontends of earlier releases send zeros, and so count as old.
+
+**Test.** `WholeOutage.ALateRenewalKeepsItsLeaseThoughASequencerStartsLate…`, `WholeOutage.ASequencerThatStartsAfterTheSearch…` and `WholeOutage.StatusShows…`.
+
+**Limit.** Frontends that were only paused or cut off are not young. A sequencer that starts and takes over within 1.8 s of their return does not wait for the search.

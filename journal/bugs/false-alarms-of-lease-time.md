@@ -24,4 +24,7 @@ Until the save comes, a slow disk and a hung one look the same, so one clock can
 **What the first fix broke.** An independent test found that it expired running holders' leases. A proxy that was out of service counted as the one that stays, and the stopped ones were forgotten if the other then died.
 Their 30 s now run on unseen, so a sequencer that starts meanwhile awaits them. `DrainedProxies.AreAwaited…` has both cases.
 
-**Still open.** Syncs of over 95 ms slow lease time. Each pause of the sequencers costs about 10 ms more than its length, since the clock skips the whole turn.
+**The rest before a pause.** Each pause of the sequencers also cost the 10 ms for which they had been resting, since the clock skipped all the time between two turns.
+The clock now counts that rest, but only a sixteenth of the time beyond 50 ms for which the process had run. So a sequencer that gets only moments of CPU counts none, and a pause takes at most 10 ms from a lease.
+
+**Still open.** Syncs of over 95 ms slow lease time.

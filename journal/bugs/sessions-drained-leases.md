@@ -61,8 +61,12 @@ Crediting the wait afterwards is not safe. Lease time would run faster than real
 
 **Cost.** About 70 more ticks after such a failover.
 
-**Still open.** An old session of an idle cluster still loses the time since its last tick, and one that follows a stall still waits 20 to 40 ms. To count the first, two sequencers' clocks would have to be compared.
-`LeaseTime.ManyFailoversOfAnIdle…`.
+**The last tick.** An old session of an idle cluster still lost the time since its last tick. Now a standby that an operator orders to take over first warns that session, which ticks at once.
+The failover begins 2.5 ms later, and calls are served meanwhile. `LeaseTime.ManyFailoversOfAnIdle…`.
+
+**Still open.** A sequencer that dies gives no warning. It may have died just after its last tick, or just before the next was due, and the survivors see the same.
+In the second case P8a needs that time counted. In the first it is part of the outage, which P8a adds to the delay anyway. So counting it always would keep both, but only the replicas' clocks can measure it,
+and no lease may depend on their rates. `LeaseTime.ManyCrashesOfAnIdle…` is expected to fail.
 
 ## Still open: a second fault lets the clock run
 

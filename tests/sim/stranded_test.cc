@@ -474,8 +474,8 @@ TEST(Stranded, TwoLossyProxiesOfThreeLetNoBeliefLapse) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) expect_safe_behind_two_lossy_proxies(seed);
 }
 
-TEST(Stranded, ProxiesWhoseNetworksAreFullKeepTheirClientsThoughOneHasRoom) {
-  Cluster cluster({.settings = {.sequencer_hosts = 2}, .proxies = 4});
+void expect_safe_behind_three_full_proxies(std::uint64_t seed) {
+  Cluster cluster({.seed = seed, .settings = {.sequencer_hosts = 2}, .proxies = 4});
   std::vector<CallPtr> leases;
   for (int i = 0; i < 400; ++i) leases.push_back(hold(cluster.add_client(), 1).front());
   cluster.run_for(1s);
@@ -487,6 +487,10 @@ TEST(Stranded, ProxiesWhoseNetworksAreFullKeepTheirClientsThoughOneHasRoom) {
     cluster.run_for(100ms);
   }
   expect_kept(cluster, leases, 0s, /*sessions=*/0);
+}
+
+TEST(Stranded, ProxiesWhoseNetworksAreFullKeepTheirClientsThoughOneHasRoom) {
+  for (const std::uint64_t seed : {0, 45}) expect_safe_behind_three_full_proxies(seed);
 }
 
 }  // namespace

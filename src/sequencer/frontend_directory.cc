@@ -11,8 +11,6 @@
 
 #include "wire/codec.h"
 
-#include "base/trial.h"
-
 namespace tidelock::nopaxos {
 namespace {
 
@@ -227,10 +225,6 @@ std::vector<Endpoint> FrontendDirectory::choose_frontends() const {
       if (node.role != role || node != only.value_or(node)) continue;
       const bool far =
           role == Role::kProxy ? entry.stays_slower_than(tolerable) : entry.round_trip > tolerable;
-      if (trial("all-listed") && role == Role::kProxy && entry.usable()) {
-        endpoints.push_back(entry.heartbeat.endpoint);
-        continue;
-      }
       if (!entry.usable() || far) continue;
       if (role == Role::kProxy && entry.echo_gap > tolerable_gap) continue;
       // The threads of one sequencer have one endpoint.

@@ -6,8 +6,6 @@
 #include "protocol/parse_batch.h"
 #include "wire/codec.h"
 
-#include "base/trial.h"
-
 namespace tidelock::nopaxos {
 namespace {
 
@@ -114,7 +112,6 @@ Duration Stamper::tick_interval() const {
 void Stamper::note_answers(Instant now) {
   const bool has_news = counted_ < relay_.answered();
   if (has_news) clock_.note_answer(now);
-  if (trial("any-save") ? has_news : trial("no-stop") && has_served()) clock_.note_save(now);
   while (counted_ < relay_.answered()) {
     if (const Bytes* batch = find_recent(++counted_)) window_.note_answered(batch->size());
   }

@@ -446,22 +446,6 @@ TEST(StarvedSequencers, DelayAHandoverOnlyByTheirPauses) {
   EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
 }
 
-// Each runner calls every 50 ms, which is more than the only frontend can read.
-TEST(FrontendShortOfCpu, DelaysNoHandover) {
- for (int n : {300, 600, 1200}) {
-  Cluster cluster({.proxies = 1, .costs = {.receive = 200us, .send = 200us}});
-  const Holders holders(cluster, n);
-  const Handover handover(cluster);
-  for (int round = 0; round < 80; ++round) {
-    for (ClientHost& client : cluster.clients()) {
-      client.read(leases::Get{"printer"});
-      cluster.run_for(Duration(50ms) / n);
-    }
-  }
-  printf("DBG %d worst %d done %d\n", n, int(holders.worst_standing()), handover.is_done_within(1s));
- }
-}
-
 // Running holders' renewals are lost with the rest, so they need the clock to be slow.
 TEST(FullSequencerNetworks, DelayNoHandover) {
   Cluster cluster({.proxies = 2});

@@ -8,13 +8,11 @@
 
 #include "sequencer/lease_time/service_clock.h"
 
-#include "base/trial.h"
-
 namespace tidelock::nopaxos {
 namespace {
 
 // The clients of a proxy that has been out of service for this long are taken to have left.
-const Duration kLongestOutage = trial("lap") ? 2s : 30s;
+constexpr Duration kLongestOutage = 30s;
 // A client that waits for a lease calls more often than this.
 constexpr Duration kClientSilence = 2s;
 
@@ -134,7 +132,7 @@ void Pace::update(bool sequencers_frontends_fail, Instant now) {
     return each.second.silent && now >= std::max(each.second.needed_until, awaited_until_);
   });
   renewals_unserved_ = failing_since_ != kNever || sequencers_frontends_fail;
-  if (frontends_may_be_new_ && !trial("before")) recover_with_new_frontends();
+  if (frontends_may_be_new_) recover_with_new_frontends();
   if (recovery_.goes_on() && hears_majority_ && (any_serves || any_late)) {
     if (!renewals_unserved_) recovery_.search_for(elapsed, dead_addresses());
     recovery_.serve_for(elapsed, any_late);
@@ -181,11 +179,6 @@ void Pace::judge_goodbyes() {
 
 std::uint32_t Pace::slowdown(Instant now) const {
   if (deserted() || recovery_.goes_on()) return ServiceClock::kStopped;
-  const auto is_up = [](const auto& each) { return each.second.in_service(); };
-  if (trial("gentle") && renewals_unserved_ && std::ranges::all_of(frontends_, is_up) &&
-      !most_proxies_are_silent_) {
-    return 2;
-  }
   return is_slow(now) ? settings_.flow.lease_time_slowdown : 1;
 }
 

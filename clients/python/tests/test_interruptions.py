@@ -119,3 +119,17 @@ def test_a_retry_goes_on_from_an_adoption_that_has_yet_to_be_cancelled(name: str
             await (await client.adopt(old)).release()
 
     asyncio.run(main())
+
+
+def test_a_retry_goes_on_from_a_transfer_that_has_yet_to_be_cancelled(name: str) -> None:
+    async def main() -> None:
+        async with AsyncClient(patient()) as client:
+            lease = await client.acquire(name, ttl=LONG)
+            first = asyncio.create_task(lease.transfer())
+            await asyncio.sleep(0)
+            # Another callback stalls the loop, so the cancelled task runs only much later.
+            asyncio.get_running_loop().call_soon(threading.Event().wait, 0.3)
+            first.cancel()
+            await (await client.redeem(await lease.transfer())).release()
+
+    asyncio.run(main())

@@ -282,7 +282,9 @@ struct Adopt : Granting {
   Handle saved;
 
   void declare(CLI::App& app) {
-    add_handle(app, "handle", saved, "Unless it was handed off, this waits for its deadline");
+    add_handle(app, "handle", saved,
+               "Unless it was handed off, this waits for its deadline. Once the request has left, "
+               "it also waits out any outage. --timeout limits neither wait");
     add_condition(app, terms.if_held);
     declare_holding(app);
   }

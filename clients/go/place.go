@@ -2,6 +2,7 @@ package tidelock
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -66,9 +67,13 @@ func (w *waiter) standInLine(ctx context.Context, name string, queued placeInLin
 		s.waiters[queued.Token] = p
 		s.keepAlives.take(&p.seat)
 	})
+	var unknown *task // The last confirm that ended so, unless a later one was granted.
 	defer s.do(func() {
 		delete(s.waiters, queued.Token)
 		p.leave()
+		if unknown != nil {
+			s.giveBackTurn(name, unknown)
+		}
 	})
 	for slowPollAt := longAgo; ; {
 		pause := most(pollInterval, time.Duration(queued.ahead)*timePerWaiter)
@@ -85,6 +90,11 @@ func (w *waiter) standInLine(ctx context.Context, name string, queued placeInLin
 		})
 		leases, stillQueued, err := w.ask(ctx, t)
 		<-entered
+		if errors.Is(err, ErrUnknown) {
+			unknown = t
+		} else if leases != nil {
+			unknown = nil
+		}
 		if stillQueued != nil {
 			queued.ahead = stillQueued.ahead
 		} else if !isSilence(err) {

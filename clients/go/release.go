@@ -30,7 +30,7 @@ func (s *session) leaveLine(name string, handles []Handle) {
 }
 
 // giveBackUnresolved is for a write whose result the service has forgotten. What it won is known only
-// by name and secret. A confirm is left out, since a later one may win a lease with that secret.
+// by name and secret. A confirm awaits giveBackTurn, since a later one may win a lease with that secret.
 func (s *session) giveBackUnresolved(t *task) {
 	var asked []member
 	switch op := t.op.(type) {
@@ -40,9 +40,21 @@ func (s *session) giveBackUnresolved(t *task) {
 		asked = []member{{op.Acquire.Name, op.Acquire.Secret}}
 	case acquireAll:
 		asked = op.Members
+	case confirm:
+		if t.turnsName != "" {
+			s.releaseBySecret(member{t.turnsName, op.Place.Secret}, op.Place.Token)
+		}
 	}
 	for _, one := range asked {
 		s.releaseBySecret(one, t.tokenFloor)
+	}
+}
+
+// giveBackTurn gives back what an unknown confirm won, even if the service evicts this client. No
+// confirm of that place may follow, and none may have been granted.
+func (s *session) giveBackTurn(name string, t *task) {
+	if t.turnsName = name; t.stage == stageIdle {
+		s.giveBackUnresolved(t)
 	}
 }
 

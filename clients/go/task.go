@@ -13,6 +13,7 @@ type task struct {
 	safeUntil Instant // Of the Lease that it renews, or never. A Lease's renewal is never refused.
 	waits     bool    // It is a waiter's, and is resolved for as long as its context lasts.
 	leaves    string  // The name whose line it takes a place out of, if any.
+	turnsName string  // Of a confirm, after giveBackTurn.
 
 	// A task has one reply, and may go on after it. Either of the first two may be nil.
 	onReply func(reply) // Runs inside the loop.

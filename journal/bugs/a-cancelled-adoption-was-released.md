@@ -24,3 +24,16 @@ For that reason the retry of a command, which is a new process, cannot go on.
 **Tests.** `RetryTest`, `TestARetryGoesOn…`, `test_a_retry_goes_on…`, `SpentHandles.*`, and the situations `adopt`, `succeed`, `redeem` and `transfer` in `tests/clients/steps`.
 
 **Cost.** If the program neither retries nor releases the spent handle, the name is idle until its TTL ends, as after an adopter's death. D12 now says so. A client keeps up to 16,384 such results.
+
+## No design keeps D14b, N18 and O1
+
+Take two runs. In both, a rival waits, an adoption takes effect, and the program frees the call, or its grant comes too late. In the first run the program then does nothing. In the second it calls again, half a TTL later.
+Until that moment the client and the service see the same in both. D14b and N18 want the name released in the first, and P8a then gives it to the rival. O1 wants the rival kept out in the second.
+
+A cancel that puts back what was there before does not escape this:
+
+- The name stays taken until the earlier deadline, so it is still not released (N18). For an adoption that follows its hand-off promptly, the two deadlines are almost the same.
+- If the earlier deadline has passed, putting it back is a release, and the rival gets in ahead of the retry (O1).
+- A transfer, or an adoption with no hand-off, has already ended the old token, and watchers and `validate` have said so. That token cannot be current again.
+
+We keep O1, since a rival in the middle of a succession costs a job, and an idle name costs one TTL. `Leftovers.WhatAnUnknownAdoptionWon…` is expected to fail.

@@ -8,8 +8,9 @@
 
 **Fix.** The client still has the name and the secret. It reads the name's newer holders, and releases each token with that secret, which works only for its own. C++ and Go both do so.
 
-**Still open.** The first version did the same for a waiter's `Confirm`. That is unsafe: a place can outlive its client's identity, and a later `Confirm` wins a lease with the same secret, which would be released while it is believed. `Leftovers.ATurnThatAnEvictedWaiterWon…` is expected to fail.
+**A waiter's turn.** The first version did the same for a waiter's `Confirm`. That is unsafe: a place can outlive its client's identity, and a later `Confirm` wins a lease with the same secret, which would be released while it is believed. So a waiter now does it only when it leaves a place for good, if a `Confirm` of that place ended as unknown and none was granted.
+Before that fix, a wait that outlasted the eviction also stood in line behind its own lease.
 
 **Cost.** Two reads for each such name, and a release for each newer holder. An acquire that won only a place needs none, since the place lapses.
 
-**Tests.** `Leftovers.WhatAnUnknownCallWon…`, and Go's test of that name; `Leftovers.AnEvictedClientGivesBack…`.
+**Tests.** `Leftovers.WhatAnUnknownCallWon…`, and Go's test of that name; `Leftovers.AnEvictedClientGivesBack…`; `Leftovers.ATurnThatAnEvictedWaiterWon…`, also in Go; `Leftovers.AnEvictedWaiterDoesNotWait…`.

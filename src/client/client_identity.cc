@@ -180,7 +180,7 @@ void Client::on_evicted(const leases::Result& result, Instant now) {
 }
 
 // The service has forgotten this write's result, so what it won is known only by name and secret.
-// A Confirm is left out, since a later one may win a lease with that secret, and be believed.
+// A Confirm awaits give_back_turn(), since a later one may win a lease with that secret.
 void Client::give_back_unresolved(const Task& task, Instant now) {
   const leases::Operation& operation = std::get<Write>(task.request).operation;
   const auto* relay = std::get_if<leases::Relay>(&operation);
@@ -194,8 +194,24 @@ void Client::give_back_unresolved(const Task& task, Instant now) {
       [&](const leases::AcquireAll& all) {
         for (const auto& [name, secret] : all.members) release(name, secret);
       },
+      [&](const leases::Confirm& turn) {
+        if (task.turns_name) release(*task.turns_name, turn.place.secret);
+      },
       [](const auto&) {}};
   std::visit(cases, leases::unwrap(operation));
+}
+
+void Client::give_back_turn(const Bytes& name, leases::Handle place, Instant now) {
+  const auto unresolved = std::ranges::find_if(in_flight_, [&](const Task& task) {
+    const auto* write = std::get_if<Write>(&task.request);
+    if (write == nullptr || task.stage != Stage::kOrphaned) return false;
+    const leases::Operation operation = leases::unwrap(write->operation);
+    const auto* confirm = std::get_if<leases::Confirm>(&operation);
+    return confirm != nullptr && confirm->place == place;
+  });
+  if (unresolved == in_flight_.end())
+    return release_by_secret({name, place.token}, place.secret, now);
+  unresolved->turns_name = std::make_unique<Bytes>(name);
 }
 
 // A release with another holder's token has the wrong secret, and changes nothing.

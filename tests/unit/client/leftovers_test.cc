@@ -57,6 +57,40 @@ TEST(Leftovers, ATurnThatAnEvictedWaiterWonIsGivenBack) {
   ASSERT_EQ(world.await(wait).reply.outcome, Outcome::kUnknown);
   ada.deaf = ada.mute = false;
   world.run_for(30s);
+  EXPECT_EQ(world.service.census().leases, 0);
+}
+
+TEST(Leftovers, AnEvictedWaiterDoesNotWaitBehindItsOwnTurn) {
+  World world({.client_idle = 1min});
+  World::User& ada = world.user();
+  const auto first = world.user().hold("printer", 10min);
+  const auto wait = ada.acquire("printer", 10min, 5min);
+  world.run_for(1s);
+  first->release(world.now, {});
+  world.run_until([&] { return world.service.census().leases == 0; });
+  ada.deaf = true;
+  world.run_until([&] { return world.service.census().leases == 1; });
+  ada.mute = true;
+  world.run_for(2min);
+  ada.deaf = ada.mute = false;
+  EXPECT_EQ(world.await(wait).holdings.size(), 1);
+  world.run_for(30s);
+  EXPECT_EQ(world.service.census().leases, 1);
+}
+
+// A retry would need the name to be kept. See
+// journal/bugs/a-cancelled-adoption-was-released.md.
+TEST(Leftovers, WhatAnUnknownAdoptionWonIsGivenBackIfNoRetryComes) {
+  World world(Servers::kCurrent);
+  World::User& ada = world.user();
+  const Reply grant = world.await(ada.write(leases::Acquire{"printer", {1}, {10min}}));
+  const leases::Handle saved{grant.as<leases::Granted>()->token, {1}};
+  ASSERT_NE(world.await(ada.write(leases::HandOff{saved})).as<leases::HandedOff>(), nullptr);
+  ada.deaf = true;
+  ASSERT_EQ(world.await(ada.write(leases::Adopt{saved, {2}})).outcome, Outcome::kUnknown);
+  ada.deaf = false;
+  world.run_for(1min);
+  ASSERT_TRUE(ada.client.idle());
   KNOWN_ISSUE(world.service.census().leases == 0);
 }
 

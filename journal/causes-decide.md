@@ -26,7 +26,7 @@ Grants, transfers, revocations and endings now need no order. A turn is 32 membe
 so the schedule needs no state but the gangs' own `turn`.
 
 A gang keeps the causes that some member has yet to follow, and each member's change copies one. A new cause does not restart the pass: it goes on round, and each cause is done after one lap.
-Otherwise a loop of transfers would keep the last members, and every `sync()`, waiting for ever. At most 16 causes are kept. Beyond that, a member that several transfers overtake within one lap can get the date of a later one.
+Otherwise a loop of transfers would keep the last members, and every `sync()`, waiting for ever. At most 16 causes are kept. Members [get no tokens](bugs/members-lagged-behind-their-gang.md) while the transfer that would end those might not be among them.
 
 ## What a reader sees
 

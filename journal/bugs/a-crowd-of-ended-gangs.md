@@ -10,4 +10,4 @@
 
 **Test.** `EndedGangs.KeepNoNameBusy…`.
 
-**Cost.** Only `max_waiters` bounds that one request's work. Each place is dropped once, and a line has one for each gang, so a long slot needs thousands of gangs that end together.
+**Cost.** Only `max_waiters` bounded that one request's work, [which could stall the leader](one-write-cleared-a-whole-line.md).

@@ -184,6 +184,35 @@ void largest_gangs(Stopwatch& stopwatch) {
   }
 }
 
+Handle wait_as_gang(Rig& rig, const Bytes& name, const GangPlan& plan, Millis ttl) {
+  const Handle lease = handle_of(rig.write(0, Acquire{name, {}, {ttl}}));
+  rig.write(0, GangStep{lease, plan.digest, GangStep::Begin{plan.size, 1h}});
+  for (const auto& part : plan.parts) rig.write(0, GangStep{lease, plan.digest, part});
+  return lease;
+}
+
+void dead_gangs(Stopwatch& stopwatch) {
+  for (const std::size_t gangs : {1000, 20'000, 200'000}) {
+    Rig rig(stopwatch, 1);
+    rig.machine.configure(first_config({.max_ttl = 24h}));
+    GangPlan plan;
+    std::ignore = plan_gang(std::vector<Bytes>{"machine"}, plan);
+    for (std::size_t i = 0; i < gangs; ++i) wait_as_gang(rig, long_name(i, 20), plan, 1s);
+    rig.pass(1s);
+    rig.write(0, Acquire{"machine", {}, {1s}}, fmt::format("acquire behind {} dead gangs", gangs));
+  }
+  Rig rig(stopwatch, 1);
+  rig.machine.configure(first_config({.max_ttl = 24h}));
+  std::vector<Bytes> names(kMaxGang);
+  for (std::size_t i = 0; i < names.size(); ++i) names[i] = long_name(i, 20);
+  GangPlan plan;
+  std::ignore = plan_gang(names, plan);
+  rig.write(0, GangStep{wait_as_gang(rig, "dead", plan, 1s), plan.digest, GangStep::Confirm{}});
+  const GangStep confirm{wait_as_gang(rig, "next", plan, 1h), plan.digest, GangStep::Confirm{}};
+  rig.pass(1s);
+  for (int i = 0; i < 10; ++i) rig.write(0, confirm, "confirm the largest gang behind a dead one");
+}
+
 }  // namespace
 }  // namespace tidelock::leases
 
@@ -202,7 +231,8 @@ int main(int argc, char** argv) {
                                        {"dying_fleet", dying_fleet},
                                        {"many_clients", many_clients},
                                        {"scheduling", scheduling},
-                                       {"largest_gangs", largest_gangs}}) {
+                                       {"largest_gangs", largest_gangs},
+                                       {"dead_gangs", dead_gangs}}) {
     if (!only.empty() && only != name) continue;
     Stopwatch stopwatch;
     for (int run = 0; run < runs; ++run, stopwatch.next_run()) scenario(stopwatch);

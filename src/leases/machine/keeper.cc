@@ -118,8 +118,7 @@ void Keeper::hear_from(SeatGroup& group, nopaxos::Credential key, const Policy& 
     if (place == nullptr || place->granted() || place->expired(now_)) continue;
     if (!policy.allows(right_to_keep(*place, claims_), place->name->text)) continue;
     if (place->reserved()) claims_.reservations().note_key(place->token, key);
-    lines_.keep(*place);
-    if (place->stage == Stage::kCalled) add_seat(group.answer.called, each.seat);
+    if (lines_.keep(*place)) add_seat(group.answer.called, each.seat);
     if (named.size() == 1 && pause < kLongestWaitersPause) {  // Counting a line is slow.
       pause = std::max(pause, place->name->line->ahead_of(place->token, now_, place->reserved()) *
                                   kTimePerWaiter);

@@ -68,18 +68,19 @@ void Lines::drop_member(const Claim& member) {
   claims_.remove(member);
 }
 
-// An answer depends on these places, so no count of steps may stop this. Each is dropped only once,
-// and each took a lease and a gang to make.
-void Lines::pass_left_overs(Name& name) {
-  const auto next = [&] {
-    const Claim* first = name.first_waiter(now_);
-    return first != nullptr && is_left_over(*first) ? first : nullptr;
-  };
-  if (next() == nullptr) return;
+void Lines::pass_left_overs(Name& name, std::size_t most) {
+  const Claim* first = name.first_waiter(now_);
+  if (first == nullptr || !is_left_over(*first)) return;
   begin_request();
   make_room(name);
-  while (const Claim* place = name.admits(kShared) ? next() : nullptr) claims_.remove(*place);
+  for (; most > 0 && is_being_cleared(name, kShared); --most)
+    claims_.remove(*name.first_waiter(now_));
   settle(name);
+}
+
+bool Lines::is_being_cleared(const Name& name, std::uint16_t limit) const {
+  const Claim* first = name.admits(limit) ? name.first_waiter(now_) : nullptr;
+  return first != nullptr && is_left_over(*first);
 }
 
 // It drops at most one member, so it need not wait for a step.
@@ -100,8 +101,22 @@ void Lines::make_room_of_gangs(Name& name) {
   }
   // A granted gang's member is no longer a waiter, though it may have yet to get its token.
   if (member->granted() || !gang->is_pending() || !name.line->overrules(*member, now_)) return;
-  claims_.move_in_line(*member, Stage::kWaiting, kMembersDeadline);
-  if (!gang->waits && version_ >= nopaxos::kVersion3) claims_.gangs().refuse(*gang, name.text);
+  take_back(*member);
+}
+
+const Claim* Lines::member_that_passed(const Claim& place) const {
+  const Claim* member = place.name->line->called_member();
+  if (member == nullptr || version_ < nopaxos::kVersion3 || !Line::precedes(place, *member))
+    return nullptr;
+  const Gang* gang = claims_.gangs().find(member->client);
+  return gang != nullptr && gang->is_pending() ? member : nullptr;
+}
+
+void Lines::take_back(const Claim& member) {
+  const Gang& gang = *claims_.gangs().find(member.client);
+  claims_.move_in_line(member, Stage::kWaiting, kMembersDeadline);
+  if (!gang.waits && version_ >= nopaxos::kVersion3)
+    claims_.gangs().refuse(gang, member.name->text);
 }
 
 // A lone waiter does not depend on the work on a dead holder's gang. A waiting gang does, or its

@@ -20,7 +20,7 @@ namespace {
 constexpr std::size_t kClaimsPerPiece = 64;  // Looked at, whether or not they are listed.
 constexpr std::size_t kNamesPrefetched = 32;
 
-HolderRecord record_of(const Claim& claim, const Witness& witness) {
+HolderRecord record_of(const Claim& claim, ByteView who) {
   const bool is_cordon = claim.stage == Stage::kCordon;
   return {.name = claim.name->text,
           .token = claim.token,
@@ -28,7 +28,7 @@ HolderRecord record_of(const Claim& claim, const Witness& witness) {
           .in_transfer = claim.is_ticket() || is_cordon,
           .revoked = claim.revoked,
           .value = claim.value.view(),
-          .who = witness.describe(claim)};
+          .who = who};
 }
 
 // Reads a range of Subject::kNames or Subject::kHolders.
@@ -83,7 +83,7 @@ class NameScan {
         name.holders, [&](const Claim* holder) { return !holder->expired(now); });
     HolderRecord record{.name = name.text};
     if (oldest != name.holders.end() && remaining(**oldest, state_.claims, now) > 0ms) {
-      record = record_of(**oldest, state_.witness);
+      record = record_of(**oldest, actor_of(**oldest, state_.claims, state_.witness));
       record.revoked = state_.claims.is_revoked(**oldest);
       record.remaining = remaining(**oldest, state_.claims, now);
       record.holder_count = static_cast<std::uint32_t>(name.live_holders(now));
@@ -113,7 +113,8 @@ class NameScan {
       const Claim& claim = is_cordons_turn ? *std::exchange(cordon, nullptr) : **holder++;
       set_holders_position(position_, name.text, claim.token);
       if (is_beyond(position_)) break;
-      if (position_ > range_.after && !add(position_, record_of(claim, state_.witness)))
+      if (position_ > range_.after &&
+          !add(position_, record_of(claim, state_.witness.describe(claim))))
         return false;
     }
     return true;

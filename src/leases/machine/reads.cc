@@ -92,7 +92,8 @@ void describe(auto& lease, const Name& name, const ClaimTable& claims, LeaseTime
   ++lease.holder_count;
 }
 
-// A member is adopted with its gang's lease, though its own change may come later.
+}  // namespace
+
 ByteView actor_of(const Claim& holder, const ClaimTable& claims, const Witness& witness) {
   const bool follows = holder.in_gang() && claims.version() >= nopaxos::kVersion3;
   const Claim* lease = follows ? claims.governor_of(holder) : nullptr;
@@ -104,8 +105,6 @@ ByteView actor_of(const Claim& holder, const ClaimTable& claims, const Witness& 
   return witness.describe(
       {{.owner = lease->owner, .deadline = kMembersDeadline}, holder.name, lease->provenance});
 }
-
-}  // namespace
 
 Millis remaining(const Claim& claim, const ClaimTable& claims, LeaseTime now) {
   const Claim* governor = claims.governor_of(claim);

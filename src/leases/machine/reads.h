@@ -18,6 +18,11 @@ ByteView encode_answer(const Inspect& inspect, const ClaimTable& claims, const W
 // With its oldest holder only.
 [[nodiscard]] Lease summarize(const Name& name, const ClaimTable& claims, LeaseTime now);
 
+// Its encoded Actor. A member is adopted with its gang's lease, though its own change may come
+// later.
+[[nodiscard]] ByteView actor_of(const Claim& holder, const ClaimTable& claims,
+                                const Witness& witness);
+
 // These two give a gang's member the deadline of the gang's lease.
 [[nodiscard]] Millis remaining(const Claim& claim, const ClaimTable& claims, LeaseTime now);
 [[nodiscard]] std::uint32_t live_holders(const Name& name, const ClaimTable& claims, LeaseTime now);

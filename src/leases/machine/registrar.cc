@@ -54,8 +54,8 @@ Result Registrar::acquire(const Applicant& who, const Acquire& request) {
   const Terms& terms = request.terms;
   if (terms.ttl > who.quota.ttl) return ttl_too_long(terms.ttl, who.quota.ttl);
   const auto [taken, own, skipped] = lines_.obstacle(request.name, who.client, terms.limit);
-  if (own || (taken != nullptr && request.wait == 0ms))
-    return Busy{summarize(*taken, claims_, now_)};
+  if (own) return Busy{summarize(*taken, claims_, now_)};
+  if (taken != nullptr && request.wait == 0ms) return refusal(*taken, terms.limit);
   if (auto failure = lack_of_room(who, skipped ? 0 : 1)) return *failure;
 
   ClaimState state = draft(who, request.secret, terms);
@@ -65,6 +65,12 @@ Result Registrar::acquire(const Applicant& who, const Acquire& request) {
   }
   if (auto failure = lack_of_place(who)) return *failure;
   return enqueue(who, *taken, std::move(state), request.wait);
+}
+
+Result Registrar::refusal(const Name& taken, std::uint16_t limit) const {
+  if (!lines_.is_being_cleared(taken, limit)) return Busy{summarize(taken, claims_, now_)};
+  return Failed{Failed::Reason::kFull,
+                "the service is still clearing ended gangs out of that name's line; try again"};
 }
 
 Token Registrar::grant_unused(const Applicant& who, const ShortWrite& acquire) {
@@ -87,7 +93,7 @@ Result Registrar::acquire_all(const Applicant& who, const AcquireAll& request) {
   std::size_t added = 0;
   for (const auto& member : request.members) {
     const Lines::Obstacle obstacle = lines_.obstacle(member.name, who.client, terms.limit);
-    if (obstacle.name != nullptr) return Busy{summarize(*obstacle.name, claims_, now_)};
+    if (obstacle.name != nullptr) return refusal(*obstacle.name, terms.limit);
     if (!obstacle.skipped) ++added;
   }
   if (auto failure = lack_of_room(who, added)) return *failure;
@@ -104,7 +110,7 @@ Result Registrar::confirm(const Applicant& who, const Confirm& request) {
   const Claim* place = find_live(request.place);
   if (place == nullptr || place->granted()) return gone();
   if (place->reserved()) claims_.reservations().note_key(place->token, who.caller.credential);
-  lines_.hear_from(*place);
+  lines_.claim_turn(*place);
   if (place->stage == Stage::kWaiting) {
     return Queued{place->token, place->name->line->ahead_of(place->token, now_, place->reserved())};
   }
@@ -262,7 +268,7 @@ std::optional<Failed> Registrar::refuse_new_owner(const Applicant& who, const Cl
                                                   Millis ttl) const {
   if (old.owner == who.principal()) return std::nullopt;
   if (ttl > who.quota.ttl) return ttl_too_long(ttl, who.quota.ttl);
-  if (leases_of(who) + claims_with(old) <= who.quota.leases) return std::nullopt;
+  if (leases_of(who) + claims_gained(old, who.principal()) <= who.quota.leases) return std::nullopt;
   return over_quota("leases", who.quota.leases);
 }
 

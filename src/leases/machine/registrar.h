@@ -46,7 +46,8 @@ class Registrar {
   Token grant_unused(const Applicant& who, const ShortWrite& acquire);
   void release_live(const Claim& claim);
 
-  // Takes about `steps` members of gangs to their grants, or away.
+  // Takes about `steps` members of gangs to their grants, or away. It must precede each slot's
+  // requests, whose allowance for such work it renews.
   void work_on_gangs(std::size_t steps);
 
   // Has the lines skip those of the next few preemptors whose keys may no longer preempt.
@@ -96,7 +97,9 @@ class Registrar {
   Result advance_gang(const Gang& gang, bool has_more = false);  // For its next Confirm to do.
   [[nodiscard]] std::optional<Failed> lack_of_places(const Applicant& who, std::size_t places,
                                                      bool is_gang) const;
-  [[nodiscard]] std::size_t claims_with(const Claim& lease) const;  // Itself, and its gang's.
+  // The lease, and those members of its gang that do not count against `heir` already.
+  [[nodiscard]] std::size_t claims_gained(const Claim& lease, PrincipalId heir) const;
+  [[nodiscard]] std::uint32_t members_gained(const Gang& gang, PrincipalId heir) const;
   void move_gang(const Claim& lease, Token successor, PrincipalId owner, Stage stage);
   void grant_members(const Gang& gang, GangCause::Kind cause);
   [[nodiscard]] GangCause present_cause() const;
@@ -109,7 +112,7 @@ class Registrar {
   const Claim& follow_holder(const Gang& gang, const Claim& member, const Claim& lease);
   void drop_member(const Claim& member);
   void catch_up(const Operation& operation);
-  void catch_up_on(ByteView name);
+  std::size_t catch_up_on(ByteView name);  // Returns the number of steps that it took.
   void catch_up_on_member(ByteView name);  // The one that holds it, or has it kept.
   bool catch_up_on_names(const Gang& gang);
   // and these in registrar_version_2.cc.
@@ -135,6 +138,7 @@ class Registrar {
     return std::size_t{claims_.by_owner().of(who.principal())} +
            gangs_.promised().of(who.principal());
   }
+  [[nodiscard]] Result refusal(const Name& taken, std::uint16_t limit) const;
   [[nodiscard]] const Claim* find_live(Handle handle);
   [[nodiscard]] std::optional<Failed> lack_of_room(const Applicant& who, std::size_t claims) const;
   [[nodiscard]] std::optional<Failed> lack_of_rows(const Applicant& who, std::size_t claims) const;
@@ -157,6 +161,7 @@ class Registrar {
   LeaseTime grants_from_;
   Millis ended_ttl_{};
   Token loss_;
+  std::size_t slots_steps_ = 0;  // That this slot's requests may yet spend on ended gangs.
 };
 
 }  // namespace tidelock::leases

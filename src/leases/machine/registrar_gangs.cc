@@ -165,9 +165,15 @@ Result Registrar::advance_gang(const Gang& gang, bool has_more) {
       Bytes(gang.stage == GangStage::kHeld ? claims_.find(gang.lease)->name->text.view() : "")};
 }
 
-std::size_t Registrar::claims_with(const Claim& lease) const {
+std::size_t Registrar::claims_gained(const Claim& lease, PrincipalId heir) const {
   const Gang* gang = gangs_.of_lease(lease.token);
-  return gang != nullptr && gang->is_granted() ? 1 + gang->size : 1;
+  return gang != nullptr && gang->is_granted() ? 1 + members_gained(*gang, heir) : 1;
+}
+
+// A gang can return to a principal before all of its members have left it.
+std::uint32_t Registrar::members_gained(const Gang& gang, PrincipalId heir) const {
+  if (version_ < nopaxos::kVersion3) return gang.size;
+  return gang.size - std::min(gang.size, claims_.members_owned(gang.id, heir));
 }
 
 // Only its holder confirms a gang, so one that is not granted yet does not pass on.
@@ -178,7 +184,7 @@ void Registrar::move_gang(const Claim& lease, Token successor, PrincipalId owner
   if (gang->is_pending()) gangs_.end(*gang, GangEnding::kLapsed);
   if (gang->is_over()) return;
   gangs_.change(*gang, [&](Gang& moved) {
-    if (std::exchange(moved.owner, owner) != owner) moved.promised = moved.size;
+    if (std::exchange(moved.owner, owner) != owner) moved.promised = members_gained(moved, owner);
   });
   using enum GangCause::Kind;
   grant_members(*gang, stage == Stage::kHeld ? kHeld : kInTransfer);

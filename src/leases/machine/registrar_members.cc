@@ -2,6 +2,7 @@
 //
 // The request that causes a change decides its rank, date and actor, and this only copies them. So
 // it can work on the gangs in any order.
+#include <algorithm>
 #include <utility>
 
 #include "base/overloaded.h"
@@ -10,7 +11,8 @@
 namespace tidelock::leases {
 namespace {
 
-constexpr std::size_t kStepsPerConfirm = 1024;
+// About 2 ms. Once a slot has used these, each of its requests takes only Lines::kStepsAtOnce.
+constexpr std::size_t kStepsPerSlot = 1024;
 
 const Claim* claim_of(const ClaimTable& claims, const Gang& gang, ByteView text) {
   const Name* name = claims.names().find(text);
@@ -32,6 +34,7 @@ Witness::Reenacting reenact(Witness& witness, const GangCause* cause, const Clai
 }  // namespace
 
 void Registrar::work_on_gangs(std::size_t steps) {
+  slots_steps_ = kStepsPerSlot;
   std::size_t taken = 0;
   for (const Gang* gang = nullptr; taken < steps / 2 && (gang = gangs_.lapsed(now_)) != nullptr;
        ++taken) {
@@ -88,7 +91,10 @@ void Registrar::join_line(const Gang& gang, const Claim& lease, ByteView name) {
   catch_up_on(name);
   lines_.begin_request();
   const Claim* place = claims_.find(take_place(gang, lease, name));
-  if (!gang.waits && place != nullptr && place->stage != Stage::kCalled) gangs_.refuse(gang, name);
+  if (gang.waits || place == nullptr || place->stage == Stage::kCalled) return;
+  // A lapse says nothing of the name, and the caller begins again.
+  lines_.is_being_cleared(*place->name, kExclusive) ? gangs_.end(gang, GangEnding::kLapsed)
+                                                    : gangs_.refuse(gang, name);
 }
 
 Token Registrar::take_place(const Gang& gang, const Claim& lease, ByteView name) {
@@ -124,11 +130,8 @@ const Claim& Registrar::follow_holder(const Gang& gang, const Claim& member, con
   if (member.owner != lease.owner) gangs_.keep_promise(gang);
   lines_.follow_adoptions(gang, member);
   const Claim* claim = &member;
-  while (!claim->granted() || claim->token < lease.token ||
-         claim->is_ticket() != lease.is_ticket()) {
+  const auto pass_on = [&](const GangCause* cause) {
     const bool is_held = claim->stage == Stage::kHeld;
-    const GangCause* cause = is_held ? gang.transfer_that_ended(claim->token) : nullptr;
-    if (cause == nullptr) cause = gang.last_cause(is_held ? kInTransfer : kHeld);
     const Witness::Reenacting acting = reenact(witness_, cause, lease);
     ClaimState next = *claim;
     next.owner = lease.owner;
@@ -136,6 +139,19 @@ const Claim& Registrar::follow_holder(const Gang& gang, const Claim& member, con
       next.secret = {history_.newest().value + 1};  // See Lines::follow_adoptions().
     claim =
         claims_.find(reissue(*claim, std::move(next), is_held ? Stage::kInTransfer : Stage::kHeld));
+  };
+  if (gang.withholds_tokens()) {
+    const GangCause* transfer = gang.transfer_that_ended(claim->token);
+    if (!claim->granted()) pass_on(&gang.causes.front());
+    if (!claim->is_ticket()) pass_on(transfer);
+    claims_.rewrite(*claim, [&](ClaimState& state) { state.owner = lease.owner; });
+    return *claim;
+  }
+  while (!claim->granted() || claim->token < lease.token ||
+         claim->is_ticket() != lease.is_ticket()) {
+    const bool is_held = claim->stage == Stage::kHeld;
+    const GangCause* cause = is_held ? gang.transfer_that_ended(claim->token) : nullptr;
+    pass_on(cause != nullptr ? cause : gang.last_cause(is_held ? kInTransfer : kHeld));
   }
   if (lease.is_ticket()) return *claim;
   // These differ only after an adoption at version 2, which kept the token and left no cause.
@@ -169,9 +185,13 @@ void Registrar::catch_up(const Operation& operation) {
              operation);
 }
 
-void Registrar::catch_up_on(ByteView name) {
+std::size_t Registrar::catch_up_on(ByteView name) {
+  const std::size_t before = claims_.size();
   catch_up_on_member(name);
-  if (Name* found = claims_.names().find(name)) lines_.pass_left_overs(*found);
+  if (Name* found = claims_.names().find(name)) lines_.pass_left_overs(*found, slots_steps_);
+  const std::size_t steps = std::max(steps_for(name), before - claims_.size());
+  slots_steps_ -= std::min(slots_steps_, steps);
+  return steps;
 }
 
 void Registrar::catch_up_on_member(ByteView name) {
@@ -203,15 +223,14 @@ bool Registrar::catch_up_on_names(const Gang& gang) {
     return gang.stage == GangStage::kWaiting && gang.ready < gang.size;
   };
   for (std::size_t steps = 0; lacks_some();) {
-    if (steps >= kStepsPerConfirm) return false;
+    if (steps >= Lines::kStepsAtOnce && slots_steps_ == 0) return false;
     const std::uint32_t index = gang.next % gang.size;
     const std::span names = gangs_.names().from(gang.id, index);
     if (names.empty()) break;  // By a damaged snapshot.
-    catch_up_on(names.front());
+    steps += catch_up_on(names.front());
     const Claim* place = claim_of(claims_, gang, names.front());
     if (!lacks_some() || place == nullptr || place->stage != Stage::kCalled) break;
     gangs_.counts_of(gang).next = index + 1;
-    steps += steps_for(names.front());
   }
   return true;
 }

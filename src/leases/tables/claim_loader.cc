@@ -83,6 +83,7 @@ struct ClaimLoader::Part {
   bool malformed = false;
   std::vector<std::pair<Position, LeaseTime>> deadlines;  // The earliest in each run of rows.
   std::vector<std::pair<PrincipalId, std::size_t>> owners;
+  std::vector<std::pair<const Claim*, int>> members;  // Runs of one gang and one owner.
   std::vector<const Record*> unusual;
 
   void add(Position position, const Claim& holder) {
@@ -92,6 +93,11 @@ struct ClaimLoader::Part {
     deadlines.back().second = std::min(deadlines.back().second, holder.deadline);
     if (owners.empty() || owners.back().first != holder.owner) owners.emplace_back(holder.owner, 0);
     ++owners.back().second;
+    if (!holder.in_gang()) return;
+    const Claim* last = members.empty() ? nullptr : members.back().first;
+    if (last == nullptr || last->client != holder.client || last->owner != holder.owner)
+      members.emplace_back(&holder, 0);
+    ++members.back().second;
   }
 
   // Holders that have yet to get their long hosts, which only one thread may share.
@@ -176,6 +182,7 @@ const Claim& ClaimLoader::put_holder(const Record& record, SavedClaim& saved, Pa
 bool ClaimLoader::count(const Part& part) {
   for (const auto& [run, deadline] : part.deadlines) table_.expiries_.note(run, deadline);
   for (const auto& [owner, holders] : part.owners) table_.by_owner_.add(owner, holders);
+  for (const auto& [first, members] : part.members) table_.count_members(*first, members);
   for (const auto& [holder, host] : part.hosts) {
     const Provenance& from = holder->provenance;
     table_.set_provenance(*holder, {hosts_.pack(host), from.second()}, from.has_gang());

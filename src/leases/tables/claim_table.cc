@@ -86,6 +86,20 @@ void ClaimTable::count(const Claim& claim) {
   expiries_.note(Table<Claim>::position_of(claim), sweep_time(claim));
   if (claim.unrecorded) unrecorded_.insert(Table<Claim>::position_of(claim));
   by_owner_.add(claim.owner);
+  count_members(claim, 1);
+}
+
+void ClaimTable::count_members(const Claim& claim, int change) {
+  if (!claim.in_gang()) [[likely]]
+    return;
+  const auto entry = members_owned_.try_emplace({claim.client, claim.owner}).first;
+  entry->second += change;
+  if (entry->second == 0) members_owned_.erase(entry);
+}
+
+std::uint32_t ClaimTable::members_owned(ClientId gang, PrincipalId owner) const {
+  const auto found = members_owned_.find({gang, owner});
+  return found != members_owned_.end() ? static_cast<std::uint32_t>(found->second) : 0;
 }
 
 // A gang ends with its lease. Until it is granted, it also ends with any of its places.
@@ -116,6 +130,7 @@ void ClaimTable::remove(const Claim& claim) {
   }
   if (claim.unrecorded) unrecorded_.erase(Table<Claim>::position_of(claim));
   by_owner_.remove(claim.owner);
+  count_members(claim, -1);
   by_token_.erase(claim);
   rows_.remove(claim);
 }
@@ -138,7 +153,9 @@ void ClaimTable::extend(const Claim& claim, LeaseTime deadline) {
 void ClaimTable::rewrite(const Claim& holder, absl::FunctionRef<void(ClaimState&)> change) {
   holder.name->holders.remove(holder);
   by_owner_.remove(holder.owner);
+  count_members(holder, -1);
   change(rows_.edit(holder));
+  count_members(holder, 1);
   by_owner_.add(holder.owner);
   holder.name->holders.add(holder);
 }

@@ -108,6 +108,8 @@ class ClaimTable {
   [[nodiscard]] const Usage& by_owner() const { return by_owner_; }
   [[nodiscard]] const Usage& waiters_by_owner() const { return waiters_by_owner_; }
   [[nodiscard]] const Usage& members_in_line() const { return members_in_line_; }
+  // How many members of that gang have a claim of that principal's.
+  [[nodiscard]] std::uint32_t members_owned(ClientId gang, PrincipalId owner) const;
   [[nodiscard]] GangTable& gangs() { return gangs_; }
   [[nodiscard]] const GangTable& gangs() const { return gangs_; }
   [[nodiscard]] ReservationTable& reservations() { return reservations_; }
@@ -122,7 +124,8 @@ class ClaimTable {
     const bool rows_gone = rows_.dismantle();
     const bool names_gone = names_.dismantle();
     return gangs_.dismantle() && by_token_.dismantle() && places_.dismantle() &&
-           reservations_.dismantle() && dismantle_tree(alarms_) && rows_gone && names_gone;
+           reservations_.dismantle() && dismantle_tree(alarms_) && dismantle_tree(members_owned_) &&
+           rows_gone && names_gone;
   }
 
  private:
@@ -144,6 +147,7 @@ class ClaimTable {
 
   const Claim& index(const Claim& claim);
   void count(const Claim& claim);
+  void count_members(const Claim& claim, int change);  // Does nothing unless `claim` is a member.
   void end_gang_without(const Claim& claim);
   [[nodiscard]] LeaseTime sweep_time(const Claim& claim) const;
   [[nodiscard]] ExpiryIndex::Finding read_run(Position first, LeaseTime now) const;
@@ -166,6 +170,7 @@ class ClaimTable {
   Usage by_owner_;
   Usage waiters_by_owner_;
   Usage members_in_line_;
+  absl::btree_map<std::pair<ClientId, PrincipalId>, int> members_owned_;
 };
 
 }  // namespace tidelock::leases

@@ -7,7 +7,21 @@ namespace {
 
 constexpr std::uint64_t kVisitsPerTurn = 32;
 constexpr std::size_t kMostCauses = 16;
+constexpr std::ptrdiff_t kTransfersKept = 5;  // The first so many among a gang's causes.
 constexpr std::size_t kMostGangsAsked = 256;  // By one read.
+static_assert(kMostCauses / 2 + kTransfersKept + 2 < kMostCauses, "the latest causes are kept too");
+
+bool is_transfer(const GangCause& cause) { return cause.kind == GangCause::Kind::kInTransfer; }
+
+// Members mostly copy the first and the last. The next cause owes what the dropped one did.
+void drop_a_cause(std::vector<GangCause>& causes) {
+  auto middle = causes.begin() + kMostCauses / 2;
+  while (is_transfer(*middle) &&
+         std::count_if(causes.begin(), middle, is_transfer) < kTransfersKept)
+    ++middle;
+  std::next(middle)->revision = middle->revision;
+  causes.erase(middle);
+}
 
 }  // namespace
 
@@ -21,6 +35,11 @@ const GangCause* Gang::transfer_that_ended(Token member) const {
     return cause.kind == GangCause::Kind::kInTransfer && cause.token >= member;
   });
   return found != causes.end() ? &*found : nullptr;
+}
+
+bool Gang::withholds_tokens() const {
+  return std::ranges::count_if(causes, is_transfer) >= kTransfersKept &&
+         causes.back().kind != GangCause::Kind::kRevoked;  // After that, no transfer can come.
 }
 
 void save(Bytes& out, Position position, const Gang& gang) {
@@ -189,12 +208,7 @@ void GangTable::add_cause(const Gang& gang, GangCause::Kind kind) {
     if (edited.turn == 0 || edited.next >= edited.size) edited.next = 0;
     if (edited.turn == 0) edited.turn = next_turn(edited.owner);
     if (kind <= GangCause::Kind::kInTransfer) edited.stage = GangStage::kGranting;
-    // Members mostly copy the first and the last. The next cause owes what the dropped one did.
-    if (std::vector<GangCause>& causes = edited.causes; causes.size() == kMostCauses) {
-      const auto middle = causes.begin() + kMostCauses / 2;
-      std::next(middle)->revision = middle->revision;
-      causes.erase(middle);
-    }
+    if (edited.causes.size() == kMostCauses) drop_a_cause(edited.causes);
     edited.causes.push_back(std::move(cause));
   });
 }
@@ -218,6 +232,10 @@ void GangTable::note_visit(const Gang& gang) {
   ++counts.visited;
   const bool follows = gang.is_granted() && !gang.causes.empty();
   if (follows && gang.next >= gang.size) counts.next = 0;
+  if (follows && gang.withholds_tokens()) {  // So this member has yet to follow the latest holder.
+    for (auto cause = counts.causes.rbegin(); !is_transfer(*cause); ++cause)
+      cause->done_at = gang.visited + gang.size;
+  }
   if (follows && gang.causes.front().done_at <= gang.visited) {
     if (gang.causes.back().done_at <= gang.visited) return end_work(gang, GangStage::kHeld);
     change(gang, [](Gang& edited) {

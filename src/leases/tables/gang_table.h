@@ -80,6 +80,9 @@ struct Gang : GangBasics, GangOrigins {
   // Each gives null if there is none.
   [[nodiscard]] const GangCause* last_cause(GangCause::Kind kind) const;
   [[nodiscard]] const GangCause* transfer_that_ended(Token member) const;
+  // Whether so many transfers are outstanding that the cause of the next might not be kept.
+  // No member then gets a new token, since the end of that token could not be dated.
+  [[nodiscard]] bool withholds_tokens() const;
 };
 
 void save(Bytes& out, Position position, const Gang& gang);

@@ -48,6 +48,10 @@ class Line {
   // does an earlier gang from a later one, or they could each keep a name that the other needs.
   [[nodiscard]] bool overrules(const Claim& called, LeaseTime now) const;
 
+  [[nodiscard]] static bool precedes(const Claim& one, const Claim& other) {
+    return rank(one) < rank(other);
+  }
+
   [[nodiscard]] std::size_t size() const { return waiting_.size() + called_.size(); }
   [[nodiscard]] std::size_t called() const { return called_.size(); }
   [[nodiscard]] std::uint16_t lowest_called_limit() const { return limits_.lowest_or(kShared); }

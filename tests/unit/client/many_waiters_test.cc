@@ -194,6 +194,14 @@ TEST_F(ManyWaitsAndARival, LoseNoTurnThoughAllComeAtOnce) {
   EXPECT_WITH_KEEP_ALIVES(release_all(0s) == 0);
 }
 
+// As when a gang that had all of those names ends, in overload.
+TEST_F(ManyWaitsAndARival, LoseNoTurnWhenAllComeAtOnceOnASlowPath) {
+  queue_rivals();
+  world.one_way = [] { return 80ms; };
+  world.run_for(2s);
+  KNOWN_ISSUE(release_all(0s) == 0);
+}
+
 TEST_F(ManyWaitsAndARival, LoseNoTurnOnASlowPath) {
   queue_rivals();
   world.one_way = [] { return 80ms; };

@@ -301,21 +301,54 @@ TEST_F(DeferredChanges, EveryAdopterOfAGangIsShownWhateverFollowsAtOnce) {
   }
 }
 
+TEST_F(DeferredChanges, AListingNamesTheAdopterOfAMemberAtOnce) {
+  Job job(neighbour, "job", machines(5000));
+  ASSERT_EQ(win(job, "job").size(), 5000);
+  as<HandedOff>(neighbour.write(HandOff{job.lease}));
+  as<Adopted>(ada.write(Adopt{job.lease, ada.new_secret()}));
+  std::vector<Bytes> holders;
+  for_each_record(as<Piece>(service.send(ReadRange{Subject::kNames, "m/999"})).records,
+                  [&](ByteView record) {
+                    holders.push_back(decode_actor(decode_holder(record).value().who).principal);
+                  });
+  EXPECT_THAT(holders, ElementsAre("operator"));
+}
+
 TEST_F(DeferredChanges, AMembersTransferHasItsDateThoughDozensFollowInOneLap) {
   const WallTime date = std::chrono::sys_days(std::chrono::year(2027) / 1 / 8);
-  Job job(ada, "job", machines(kMaxGang));
+  service.machine.note_date(date - 1ms);
+  Job job(ada, "job", machines(kMaxGang, 10'000));
   ASSERT_EQ(win(job, "job").size(), kMaxGang);
-  for (int i = 0; i < 20; ++i) {
-    // The write makes this member follow, so the next transfer is the one that ends its token.
-    if (i == 10) as<Busy>(bob.try_acquire("m/9999"));
-    service.machine.note_date(date + i * 1ms);
+  const std::vector written = machines(40, 26'000);
+  for (int i = 0; i < 40; ++i) {
+    as<Busy>(bob.try_acquire(written[i]));  // So a different member follows in each tenure.
+    service.machine.note_date(date + i * 2ms);
     const Token ticket = as<Transferred>(ada.write(Transfer{job.lease, {9}})).ticket;
+    service.machine.note_date(date + i * 2ms + 1ms);
     job.lease = {as<Granted>(ada.write(Redeem{{ticket, {9}}, {10}, 1min})).token, {10}};
+    if (i == 30) reload();
   }
+  ASSERT_EQ(stage(job), kHeld);
+  for (const auto& [name, token] : members("job")) ASSERT_TRUE(service.validate(name, token));
+  for (const Bytes& name : written) {
+    const std::vector told = told_of(name);
+    EXPECT_EQ(told.back().time, date + 79ms) << name;
+    for (std::size_t i = 1; i < told.size(); i += 2) {  // Each tenure lasted for 1 ms.
+      ASSERT_EQ(told[i].event, Event::kTransferred);
+      EXPECT_EQ(told[i].time, told[i - 1].time + 1ms) << name;
+    }
+  }
+}
+
+TEST_F(DeferredChanges, ARedeemerIsShownThoughItReleasesItsGangAtOnce) {
+  Job job(neighbour, "job", machines(5000));
+  ASSERT_EQ(win(job, "job").size(), 5000);
+  const Token ticket = as<Transferred>(neighbour.write(Transfer{job.lease, {9}})).ticket;
+  const Token lease = as<Granted>(ada.write(Redeem{{ticket, {9}}, {10}, 1min})).token;
+  ASSERT_THAT(members("job"), IsEmpty());  // So it has no token to work under.
+  ada.release({lease, {10}});
   service.pass(1s);
-  const Told second_transfer = told_of("m/9999").at(3);
-  ASSERT_EQ(second_transfer.event, Event::kTransferred);
-  KNOWN_ISSUE(second_transfer.time == date + 10ms);
+  KNOWN_ISSUE(std::ranges::count(told_of("m/999"), Event::kGranted, &Told::event) == 2);
 }
 
 }  // namespace

@@ -22,6 +22,20 @@ TEST_F(EndedGangs, KeepNoNameBusyHoweverManyAwaitedIt) {
   EXPECT_EQ(members("hasty").size(), 2);
 }
 
+TEST_F(EndedGangs, AreClearedOverManySlotsAndNeverCalledBusy) {
+  for (int i = 0; i < 10'000; ++i) Job(ada, fmt::format("job/{}", i), {"machine"}, 1s).ask();
+  Job hasty(cat, "hasty", {"machine"});
+  service.pass(1s - 1us);
+  service.pass(1us);
+  EXPECT_EQ(reason(bob.try_acquire("machine")), Reason::kFull);
+  EXPECT_GT(service.machine.census().waiters, 8500);
+  hasty.ask(0ms);
+  EXPECT_EQ(hasty.confirm(), kEnded);  // Its caller begins again.
+  const Handle place = bob.queue("machine");
+  service.pass(50ms);
+  EXPECT_TRUE(is<Granted>(bob.write(Confirm{place})));
+}
+
 struct DeadScheduler : Gangs {
   // How long after the deadline of 16 large gangs a gang of `size` of their names is held.
   Duration delay_of_a_gang(std::size_t size) {

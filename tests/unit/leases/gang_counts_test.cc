@@ -1,5 +1,4 @@
 // J4: a gang counts against each limit exactly once.
-#include "support/known_issue.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -43,18 +42,33 @@ TEST_F(GangCounts, OneThatPassesToAnotherPrincipalCountsOnce) {
 TEST_F(GangCounts, OneThatPassesToAnotherPrincipalAndBackCountsOnce) {
   User owner = user_with({{{Right::kHold, ""}}, {.leases = 7000}});
   Job job(owner, "job", machines(3000));
-  Job next(owner, "next", machines(3000, 3000));
+  Job next(owner, "next", machines(3997, 3000));
+  Job too_large(owner, "too-large", machines(3998, 3000));
   ASSERT_EQ(win(job, "job").size(), 3000);
   for (User* heir : {&ada, &owner}) {
     const Secret secret = heir->new_secret();
     ASSERT_TRUE(is<HandedOff>(ada.write(HandOff{job.lease})));
     ASSERT_TRUE(is<Adopted>(heir->write(Adopt{job.lease, secret})));
     job.lease.secret = secret;
+    service.pass(2ms);  // A sixth of the members follow.
+    reload();
   }
-  const Result at_once = next.begin(0ms);
-  service.pass(100ms);
+  EXPECT_EQ(reason(too_large.begin(0ms)), Reason::kFull);
   ASSERT_TRUE(is<GangState>(next.begin(0ms)));
-  KNOWN_ISSUE(is<GangState>(at_once));
+  for (int i = 0; i < 20; ++i, service.pass(1ms))
+    EXPECT_EQ(reason(owner.try_acquire("one-more")), Reason::kFull);
+}
+
+TEST_F(GangCounts, APrincipalAtItsQuotaCanAdoptItsGangBackAtOnce) {
+  User owner = user_with({{{Right::kHold, ""}}, {.leases = 3001}});
+  Job job(owner, "job", machines(3000));
+  ASSERT_EQ(win(job, "job").size(), 3000);
+  for (User* heir : {&ada, &owner}) {
+    const Secret secret = heir->new_secret();
+    ASSERT_TRUE(is<HandedOff>(ada.write(HandOff{job.lease})));
+    EXPECT_TRUE(is<Adopted>(heir->write(Adopt{job.lease, secret})));
+    job.lease.secret = secret;
+  }
 }
 
 }  // namespace

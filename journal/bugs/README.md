@@ -120,6 +120,10 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-preemptor-without-the-right](a-preemptor-without-the-right.md): a running preemptor kept its rank after it lost the admin right.
 - [a-gang-behind-a-dead-scheduler](a-gang-behind-a-dead-scheduler.md): a waiting gang got a dead scheduler's names over a second late.
 - [gangs-were-counted-loosely](gangs-were-counted-loosely.md): limits miscounted gangs, and a retry did not take one over.
+- [a-later-gang-passed-a-waiter](a-later-gang-passed-a-waiter.md): a waiter that was late once stayed behind a later gang.
+- [members-lagged-behind-their-gang](members-lagged-behind-their-gang.md): a gang that changed hands quickly was listed, counted and dated wrongly.
+- [one-write-cleared-a-whole-line](one-write-cleared-a-whole-line.md): an acquire behind 200,000 dead gangs took 383 ms.
+- [a-quick-retry-of-a-transfer-was-gone](a-quick-retry-of-a-transfer-was-gone.md): asyncio told a transfer's retry that the lease was gone.
 - [a-trail-went-on-from-an-unsynced-file](a-trail-went-on-from-an-unsynced-file.md): a crash and then a power cut left an unmarked hole in the trail.
 
 ## Gateway and Java

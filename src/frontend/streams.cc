@@ -99,8 +99,9 @@ void Streams::watch(const nopaxos::Caller& caller, const Pull& pull, const lease
   watcher->was_parked = false;
   watcher->unacknowledged = 0;
   Bytes().swap(watcher->backfilled);
-  // "Nothing new" must not come from a feed that stands still.
-  if (feed_.moved_at() < now - settings_.timing().calm) {
+  // "Nothing new" must not come from a feed that stands still. The watcher then needs a pull and a
+  // read, and so has a change within `calm`.
+  if (feed_.moved_at() < now - settings_.timing().calm / 2) {
     return hold_off(caller.connection, pull.id, now);
   }
   if (!feed_.covers(*watcher->topic, watcher->after)) return catch_up(*watcher, pull, now);

@@ -263,7 +263,7 @@ TEST_F(OverloadedFrontend, KeepsHoldersSafeAndLeaseTimeRunningAndRecovers) {
   measure(2000, 500ms);
   figures.print("afterwards");
   EXPECT_GT(figures.latencies.size(), 0.95 * figures.offered);
-  // A client's first loss since the overload costs it the timeout that it had then.
+  EXPECT_LT(figures.latency(0.99), 20ms);
   EXPECT_LT(figures.latency(0.95), 10ms);
 }
 

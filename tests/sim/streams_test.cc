@@ -200,7 +200,7 @@ TEST(Streams, ReadsTakeOverWhileNoPieceArrives) {
   EXPECT_EQ(holders_in(*ada.mirror()), 30);
   ada.acquire("machine/new");
   cluster.eventually(
-      "it is mirrored", [&] { return holders_in(*ada.mirror()) == 31; }, 3s);
+      "it is mirrored", [&] { return holders_in(*ada.mirror()) == 31; }, 1s);
   EXPECT_TRUE(cluster.await(ada.list({"machine/"}))->as<Piece>()->more);
 }
 

@@ -92,9 +92,9 @@ std::pair<const char*, Exit> name_and_exit(Failure::Code code) {
     case kNotExecuted:
       return {"not_executed", Exit::kUnavailable};
     case kTooLate:
-      return {"too_late", Exit::kUnavailable};
+      return {"too_late", Exit::kUnknown};
     case kStaleGrant:
-      return {"stale_grant", Exit::kUnavailable};
+      return {"stale_grant", Exit::kUnknown};
     case kUnknown:
       break;
   }

@@ -74,7 +74,13 @@ class ExitCodes(Running):
     def test_a_ticket_that_was_spent_is_not_reported_as_unused(self):
         handle = self.acquire("machine/7")["handle"]
         ticket = json.loads(self.must("transfer", handle, "--json", "--timeout", "60s"))["ticket"]
+        self.assertEqual(self.code_of_a_late_grant("redeem", ticket, before="in_transfer=true"), 4)
 
+    def test_a_grant_that_came_too_late_is_not_reported_as_nothing_done(self):
+        self.acquire("machine/8")  # The cluster grants by now.
+        self.assertEqual(self.code_of_a_late_grant("acquire", "machine/7", before="holder_count=0"), 4)
+
+    def code_of_a_late_grant(self, *words, before):
         def state():
             return self.must("get", "machine/7", "--timeout", "60s")
 
@@ -89,9 +95,9 @@ class ExitCodes(Running):
             replicas = 5
             proxies = [{{ client_address = "{self.host}:{relay.getsockname()[1]}" }}]
             """)
-        redeem = self.spawn("redeem", ticket, "--ttl", "1s", "--timeout", "60s", "--config", config)
+        command = self.spawn(*words, "--ttl", "1s", "--timeout", "60s", "--config", config)
         spent, looked_at = False, 0
-        while redeem.poll() is None:
+        while command.poll() is None:
             if not select.select([relay], [], [], 0.01)[0]:
                 continue
             datagram, stamps, _, source = relay.recvmsg(2000, 64)
@@ -102,9 +108,9 @@ class ExitCodes(Running):
             # One look does for all that came before it, or retries would outrun the relay.
             if not spent and has_answers(datagram) and arrival_of(stamps) >= looked_at:
                 looked_at = time.time_ns()
-                spent = "in_transfer=true" not in state()
+                spent = before not in state()
                 while spent and "holder_count=0" not in state():
                     time.sleep(0.1)
             relay.sendto(datagram, asker)
         self.assertTrue(spent)
-        self.assertEqual(redeem.returncode, 4)
+        return command.returncode

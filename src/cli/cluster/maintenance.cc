@@ -1,4 +1,6 @@
 // The commands for restarting and replacing servers while the cluster serves.
+#include <thread>
+
 #include "admin/member_change.h"
 #include "admin/members.h"
 #include "admin/operator.h"
@@ -89,6 +91,8 @@ struct WaitHealthy {
   static Exit run(const Options& options) {
     config::Config config = options.load_cluster();
     Progress progress;
+    // Servers report the links that worked in the last second, perhaps before this command began.
+    std::this_thread::sleep_for(nopaxos::Settings{}.timing().outage);
     std::optional<std::string> obstacle;
     const auto all_ready = [&](const ClusterStatus& status) {
       obstacle = obstacle_in(status, config);

@@ -108,7 +108,7 @@ def minority_side(trial):
 def stop_if_healthy(trial, replica):
     """As in a rolling restart: once `wait-healthy` returns, any one server can be stopped."""
     servers = trial.servers
-    if servers.cli("wait-healthy", seconds=3).returncode != 0:
+    if servers.cli("wait-healthy", seconds=4).returncode != 0:
         trial.expect("healthyMeansSpare", True, "")
         return
     servers.kill([("replica", replica)], signal.SIGTERM)

@@ -8,8 +8,11 @@
 | 1229bdd2: the libraries, the gateway and recoveries | 1.34, 1.55, 2.02 | 4.5, 6.7, 7.5 | not kept |
 | 3615f92 | 56, 542, 139 | 544, 2,068, 1,012 | 222, 326, 214 |
 | 2de70cab: cluster version 3 and lease time | 657, 2,683, 1,802 | 1,711, 5,594, 4,003 | 313, 354, 309 |
+| 3615f92 | 1.88, 1.32, 1.32 | 10.3, 3.3, 3.3 | 15, 5, 1 |
+| 159b9e2b: the same fixes, on a quieter host | 2.73, 1.31, 1.26 | 21.6, 3.3, 3.1 | 36, 1, 0 |
 
 The first pair differs by less than its noise. In the second, the host gave the machine only 11 to 16 cores' time, so both commits were overloaded.
 2de70cab was slower in each round, and also waited longer for the host in each. So those runs neither show a cost nor rule one out.
+In the third, the runs that hardly waited for the host agree, and the servers used 37.7 to 40.8 µs of CPU for an operation against 37.5 to 41.9.
 
 Each bug's file has its costs in availability, formats and protocol.

@@ -435,7 +435,7 @@ tidelock_call* tidelock_acquire_gang(tidelock_client* client, tidelock_handle le
 /* Reads all the members of the gang of that name's lease. */
 tidelock_call* tidelock_get_gang(tidelock_client* client, const char* name);
 
-/* ---- Reads. Each reflects every call that had ended before it began. ---- */
+/* ---- Reads. Each, or a whole scan, reflects every call that had ended before it began. ---- */
 
 /* Fills names[0], with as many of the holders whose tokens are above `after` as fit. To see all
  * those of a shared name, pass the last token of each answer until an answer has none. */

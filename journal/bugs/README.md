@@ -9,6 +9,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [run-and-the-last-unmount](run-and-the-last-unmount.md): the command outlived its lease while the dying reaper unmounted a stalled volume.
 - [run-without-a-namespace](run-without-a-namespace.md): the ways for work to outlive its lease, and why the reaper now traces the command.
 - [exit-codes-that-lied](exit-codes-that-lied.md): exit 0 with the output lost, and exit 3 after acting.
+- [exit-3-after-a-late-grant](exit-3-after-a-late-grant.md): "nothing was done" after a grant.
+- [wait-healthy-approved-old-proofs](wait-healthy-approved-old-proofs.md): it approved a link that had broken before it began.
 - [handles-at-the-quota](handles-at-the-quota.md): `renew` was refused as a newcomer, and the lease passed to a waiter.
 - [run-and-its-lease](run-and-its-lease.md): a release that was given up after a second, and exit 75 for a command that never ran.
 - [what-run-changed](what-run-changed.md): the command lost its access to files; it missed late mounts and got a group's signal twice.
@@ -345,6 +347,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-reserve-full-of-busy-answers](a-reserve-full-of-busy-answers.md): at `--max-results`, a holder's own "busy" answers left no room for its renewals.
 - [an-outage-that-ended-too-early](an-outage-that-ended-too-early.md): after a power cut, lease time ran while holders searched or queued.
 - [a-wrong-mtu-stopped-lease-time](a-wrong-mtu-stopped-lease-time.md): one large call kept every dead holder's lease.
+- [a-mirror-behind-a-still-feed](a-mirror-behind-a-still-feed.md): reads took over only after a second.
 - [false-alarms-of-lease-time](false-alarms-of-lease-time.md): drained proxies, slow syncs, a blinking link and short pauses delayed every handover.
 - [an-outage-used-up-a-grace](an-outage-used-up-a-grace.md): an old key's grace ran while nobody could use it.
 

@@ -203,7 +203,7 @@ Another independent reader ran the check at 7e52f1d, with seed 695497 on a loade
 
 - `snapshots-without-results` has new context only, and names the same test.
 - `time-through-outages` names another test, which holds lease time to the same 100 ms, but for lost stamps and not for paused replicas.
-  **One gap remains:** `LeaseTime.CountsATenthOfASecondOfAnOutageAtMost` passes with both guards removed, and nobody has traced why. So it no longer shows either of them, though [flow-control-tests](flow-control-tests.md) still cites it for one.
+  `LeaseTime.CountsATenthOfASecondOfAnOutageAtMost` passed with both guards removed, because its outage began before the first session's clock had started. It now also runs in a cluster that is a second old.
   Each guard has a unit test that does fail with the mutant: `Time.AnOutageIsOneCappedStep…` and `LeaseTime.StandsStillWhileNothingIsSaved…`.
 
 The reproductions of the review of deb9149 ran on the same code, with the set-ups mended that no longer fitted the commands. Of 113, 108 held. The other five are known issues:

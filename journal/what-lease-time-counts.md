@@ -56,10 +56,35 @@ The last row is the same as a quiet cluster whose holders have died, so any boun
 An expiry that nobody has seen could then be taken back. That changes the state machine's history, and was not built.
 
 The proof has limits. It does not cover `DeadProxies.DelayNoHandover`, whose holder reached a sequencer after the proxies had died, so the servers could know that it needs none.
-Nor does it cover a keep-alive that is too large for a link, which the client could split. And P8 does not force the 10 s, since an outage adds its length: we chose that cap so that one frontend cannot hold every lease, and a longer backlog can still end leases.
+And P8 does not force the 10 s, since an outage adds its length: we chose that cap so that one frontend cannot hold every lease, and a longer backlog can still end leases.
 
-Two more open issues have no such proof. A flood with no key could be dropped in the kernel if each datagram carried something that a socket filter can check, which is a new client protocol.
-And a failover loses the time since the last tick, which could be saved by one more tick when the failover is ordered. Neither was tried.
+Three more issues had no such proof, and are fixed: [a flood with no key](bugs/a-flood-with-no-key.md), [a large keep-alive](bugs/a-wrong-mtu-stopped-lease-time.md#a-large-keep-alive),
+and [the last tick before an ordered failover](bugs/sessions-drained-leases.md#failovers-added-up).
+
+### The wait for a search cannot be made up
+
+An independent test measured that every handover is 0.35 to 0.8 s later than P8a allows after the frontends restart, where 3615f92 was on time.
+For a lease that would end during the wait, that is the conflict above. A lease that ends later has no conflict, but the one clock cannot spare it.
+
+Say that Ada's holder died before the outage, and Bob renews just as the wait ends. To be on time for Ada's lease, the clock must gain the wait on real time before her deadline.
+Bob believes in his lease for a TTL of real time. So if the clock gains during that TTL and he renews no more, his lease ends while he believes in it, against B1. Some such Bob can exist at every moment.
+The other way is to let the clock run and put expiries off, which is the last row of the options above. It broke four stories, one of them by ending leases.
+
+### Further trials
+
+ea7b1d2d has these behind `TIDELOCK_TRIAL`. Each ran 217 stories, and none was kept.
+
+| for | rule | mends | breaks |
+|---|---|---|---|
+| dead proxies | await them for 2 s in which clients are served, which is one search | `DeadProxies.DelayNoHandover` | 8, in which running holders lose their leases |
+| overload, full networks | half speed, and not a 32nd, while frontends are only late | none | none, but a due renewal would have 4 s where it has 60 |
+| the same, and floods | a frontend is late only after 600 ms, or if half is dropped | `FloodedSocket.DelaysNoHandoverThoughAThird…` | 2, in which slow disks end a large holder's leases |
+| three full proxies of four | list every usable proxy, however slow | none | none |
+
+The third row only moves a threshold: a larger flood would bring the bug back. It did lead to [a narrower rule](bugs/false-alarms-of-lease-time.md), for overloaded replicas.
+
+Dead proxies need a second pace, for the leases that have been renewed since the proxies died. Then the state machine must know why time was withheld, and a mistake there gives two holders, where today no pace affects safety. That was not built.
+Nor was a list of each proxy's holders in its heartbeat, to end the wait once all have turned up elsewhere. It would hold about a hundred, and miss the last 10 ms of grants.
 
 ## Tests that changed
 

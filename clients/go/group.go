@@ -166,7 +166,7 @@ func (g *group) ring() {
 	if g.session.now >= g.giveUpAt {
 		g.waitedInVain = g.giveUpAt.Sub(g.sentAt)
 		if g.isLarge {
-			g.all.joinsFewUntil = g.session.now.Add(time.Minute)
+			g.all.joinsFew, g.all.joinsFewUntil = true, g.session.now.Add(time.Minute)
 		}
 		g.giveUpCall()
 	}
@@ -221,7 +221,7 @@ func (g *group) send() {
 		g.giveUpAt = now.Add(placesAskAnewAfter)
 	}
 	if g.isLarge = len(asked.Joins) > fewJoins; g.isLarge {
-		g.giveUpAt = now.Add(largeCallIsLostAfter)
+		g.giveUpAt = now.Add(largeCallIsLostAfter + 2*g.all.lastDelay)
 	}
 	g.who, g.sentAt = g.session.identity, now
 	g.call = g.session.dispatcher.call(encode[request](asked), true, g.onAnswer)
@@ -278,6 +278,7 @@ func (g *group) checked(r result) *keptAlive {
 
 func (g *group) onAnswer(r result) {
 	g.all.noteAnswer(r)
+	g.all.noteDelay(g.session.now.Sub(g.sentAt))
 	answer, longest := g.checked(r), time.Duration(0)
 	if answer != nil {
 		if g.pause = most(answer.Pause, pollInterval); g.session.isOverRate() {

@@ -17,7 +17,9 @@ type keepAlives struct {
 	accepted  bool    // The latest answer was no refusal.
 	stopped   bool
 
-	joinsFewUntil Instant // A large keep-alive has gone unanswered.
+	joinsFew      bool // A large keep-alive has gone unanswered.
+	joinsFewUntil Instant
+	lastDelay     time.Duration
 }
 
 type pool struct {
@@ -31,10 +33,17 @@ func (k *keepAlives) available() bool {
 }
 
 func (k *keepAlives) mostJoins() int {
-	if k.session.now < k.joinsFewUntil {
+	if k.joinsFew && k.session.now < k.joinsFewUntil {
 		return fewJoins
 	}
 	return maxJoins
+}
+
+// Where answers are that slow, size was not the cause, and few joins would take too many rounds.
+func (k *keepAlives) noteDelay(untilAnswered time.Duration) {
+	if k.lastDelay = least(untilAnswered, 2*time.Second); k.lastDelay >= largeCallIsLostAfter/4 {
+		k.joinsFew = false
+	}
 }
 
 // take gives out the lowest free seat, unless the client is being closed.

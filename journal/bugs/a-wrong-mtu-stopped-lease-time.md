@@ -25,6 +25,8 @@ To stop trying would leave the call hanging wherever only the last candidate has
 **Fix.** The C++ and Go clients give up a keep-alive of over 12 joins after 400 ms, and put at most 12 in each for a minute. The story's handover is now 1.2 s late: those 400 ms, and the 800 ms until the frontend drops the call.
 Always sending 12 would spare that delay. But a full group would need 22 round trips to join, where it needs 6, and a distant holder of many leases would fall back to plain renewals.
 
-**Cost.** An outage of 400 ms that meets such a keep-alive also makes its client join in small steps for a minute. A client of 0.3.0 still stops the clock.
+For the same reason the 400 ms grow with the answers' delay, and a slow answer to a small keep-alive ends the minute.
+
+**Cost.** An outage of 400 ms that meets such a keep-alive costs one more round trip. A client of 0.3.0 still stops the clock.
 
 **Test.** `LeaseTime.RunsThoughOneLargeKeepAlive…` and `TestALargeKeepAliveThatGetsNoAnswerIsSplit`.

@@ -24,6 +24,9 @@ Until the save comes, a slow disk and a hung one look the same, so one clock can
 **What the first fix broke.** An independent test found that it expired running holders' leases. A proxy that was out of service counted as the one that stays, and the stopped ones were forgotten if the other then died.
 Their 30 s now run on unseen, so a sequencer that starts meanwhile awaits them. `DrainedProxies.AreAwaited…` has both cases.
 
+**Overloaded replicas.** The bench had seen a lease of 20 s pass on 4.3 s late, with no fault. `OverloadedReplicas.DelayNoHandover` shows one such cause: a renewal that waits 150 ms in the log for its execution made its frontend late.
+A renewal counts from its stamp, so that wait is as harmless as one for slow disks, and now has the same excuse, up to 600 ms. We did not repeat the bench's run.
+
 **The rest before a pause.** Each pause of the sequencers also cost the 10 ms for which they had been resting, since the clock skipped all the time between two turns.
 The clock now counts that rest, but only a sixteenth of the time beyond 50 ms for which the process had run. So a sequencer that gets only moments of CPU counts none, and a pause takes at most 10 ms from a lease.
 

@@ -19,6 +19,9 @@ Now the renewal is also resolved while the wait lasts, and is repeated until the
 **Still open.** There are at most eight renewals. A waiter that never hears in time, as with a TTL that is shorter than a save, must not keep a name from everybody else by renewing it.
 It now keeps the name for eight round trips, where it did for one. `TurnBeforeAnOutage.IsKeptThoughEveryRenewal…`.
 
+No number is right. Take two waiters whose first *n* answers each come a TTL late, the first through *n* outages, and the second through a link that will always be that slow. Both see the same, so both renew again or neither does.
+P8c needs the first to renew. The second must stop for some *n*, or nobody ever uses the name. To give the turn back and keep the first place is no way out, since the second waiter would get every turn.
+
 **Tests.** `TurnBeforeAnOutage.*`, `Waiting.APlaceThatWasWonAsAnOutageBeganIsKept`, `TestATurnThatWasWon…`, `test_a_turn_that_was_won…`.
 `Waiting.AWaitWhoseConfirmWentUnansweredEndsAsUnknown` now loses its answers until the wait is over, since an earlier answer wins the lease.
 

@@ -14,9 +14,6 @@ using leases::Seat;
 
 // A frontend answers a call's copies itself, so only a new call shows that a waiter lives.
 constexpr Duration kPlacesAskAnewAfter = 10s;
-// A link may drop large datagrams, and lease time stands still for everybody while a renewal keeps
-// being lost. A failover takes less than this.
-constexpr Duration kLargeCallIsLostAfter = 400ms;
 
 Group::Group(KeepAlives& all, std::uint32_t index)
     : all_(all),
@@ -141,7 +138,7 @@ void Group::send(Instant now) {
   sent_at_ = now;
   if (!request.places.empty()) give_up_at_ = now + kPlacesAskAnewAfter;
   is_large_ = request.joins.size() > KeepAlives::kFewJoins;
-  if (is_large_) give_up_at_ = now + kLargeCallIsLostAfter;
+  if (is_large_) give_up_at_ = now + all_.patience_with_large();
   call_ = client_.connection().call(
       request, now, [this](leases::Result&& result, Instant at) { on_answer(result, at); },
       nopaxos::Priority::kUrgent);
@@ -194,6 +191,7 @@ const leases::KeptAlive* Group::checked(const leases::Result& result) const {
 void Group::on_answer(const leases::Result& result, Instant now) {
   for (const Named& each : named_) prefetch_occupant(each.seat);
   all_.note_answer(result, now);
+  all_.note_delay(now - sent_at_);
   const leases::KeptAlive* answer = checked(result);
   if (answer != nullptr) {
     const bool yields = client_.connection().is_over_rate(now);

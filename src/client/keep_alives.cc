@@ -8,6 +8,10 @@
 
 namespace tidelock::client {
 
+// A link may drop large datagrams, and lease time stands still for everybody while a renewal keeps
+// being lost. A failover takes less than this.
+constexpr Duration kLargeCallIsLostAfter = 400ms;
+
 void Occupant::take_seat(Client& client, leases::Millis ttl) {
   client.keep_alives().group_with_room(ttl == kPlace).take(*this, ttl);
 }
@@ -59,6 +63,14 @@ Group& KeepAlives::group_with_room(bool for_place) {
 std::size_t KeepAlives::most_joins(Instant now) const {
   return now < joins_few_until_ ? kFewJoins : leases::kMaxJoins;
 }
+
+// Where answers are that slow, size was not the cause, and few joins would take too many rounds.
+void KeepAlives::note_delay(Duration until_answered) {
+  last_delay_ = std::min<Duration>(until_answered, 2s);
+  if (last_delay_ >= kLargeCallIsLostAfter / 4) joins_few_until_ = Instant::min();
+}
+
+Duration KeepAlives::patience_with_large() const { return kLargeCallIsLostAfter + 2 * last_delay_; }
 
 void KeepAlives::note_room(std::uint32_t group) {
   std::size_t& first = pools_[group % pools_.size()].first_with_room;

@@ -102,6 +102,8 @@ class KeepAlives {
   [[nodiscard]] Group& group_with_room(bool for_place);
   [[nodiscard]] std::size_t most_joins(Instant now) const;  // In one keep-alive.
   void note_large_loss(Instant now) { joins_few_until_ = now + 1min; }
+  void note_delay(Duration until_answered);
+  [[nodiscard]] Duration patience_with_large() const;
   void note_room(std::uint32_t group);
   [[nodiscard]] leases::KeepAlive begin(std::uint32_t group);
   void note_answer(const leases::Result& result, Instant now);
@@ -113,6 +115,7 @@ class KeepAlives {
   leases::Beat last_beat_;
   std::optional<Instant> refused_at_;  // Until the cluster is found to have keep-alives.
   nopaxos::CallId probe_;
+  Duration last_delay_{};
   Instant joins_few_until_ = Instant::min();
   bool accepted_ = false;  // The latest answer was no refusal.
 };

@@ -84,7 +84,8 @@ struct SecondExtension {
   bool loses_large_calls = false;  // As `loses_calls`, of those that say nothing about renewals.
   bool leaving = false;            // It is stopping, and sends its clients to the other frontends.
   bool is_new = false;             // It has yet to hear of any session.
-  Duration young_for{};            // kYouth, less all the time that it has been in service.
+  // kYouth, less all the time that it has been in service. Zero once no recovery goes on.
+  Duration young_for{};
 };
 
 inline SecondExtension second_extension_of(const FrontendHeartbeat& heartbeat) {
@@ -144,6 +145,20 @@ inline ReplyExtension extension_of(const HeartbeatReply& reply) {
   wire::Cursor padding(reply.padding);
   wire::get(padding, extension);
   return extension;
+}
+
+// It follows the ReplyExtension. Releases 0.2 and 0.3 send zeros in its place, and ignore it.
+struct SecondReplyExtension {
+  bool recovers = false;  // Lease time still waits for the holders, after an outage.
+};
+
+inline SecondReplyExtension second_extension_of(const HeartbeatReply& reply) {
+  ReplyExtension first;
+  SecondReplyExtension second;
+  wire::Cursor padding(reply.padding);
+  wire::get(padding, first);
+  wire::get(padding, second);
+  return second;
 }
 
 // Heartbeats and their replies fill a datagram, as Forwards and Answers do. So a link that drops

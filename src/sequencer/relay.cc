@@ -68,6 +68,10 @@ void Relay::receive(ReplicaIndex from, const Votes& votes, Instant now) {
   close_answered();
 }
 
+bool Relay::stamps_wait_long(Instant now) const {
+  return slow_since_ != kNever || (!slots_.empty() && now - slots_.front().stamped_at > kSlowSave);
+}
+
 bool Relay::receive(const Results& results, Instant now) {
   if (results.session != session_ || !enter(results.view)) return false;
   if (results.slot <= answered_ || results.slot > stamped()) return false;

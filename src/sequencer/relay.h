@@ -48,7 +48,8 @@ class Relay {
   [[nodiscard]] std::size_t open_slots() const { return slots_.size(); }
   [[nodiscard]] Duration usual_time_to_save() const { return time_to_save_; }
   [[nodiscard]] Duration last_time_to_save() const { return last_time_to_save_; }
-  [[nodiscard]] bool last_save_was_slow() const { return slow_since_ != kNever; }
+  // For disks or for execution. A renewal counts from its stamp, so that wait costs it no lease.
+  [[nodiscard]] bool stamps_wait_long(Instant now) const;
   [[nodiscard]] bool saves_slowly(Instant now) const { return slow_since_ < now - 1s; }
   // What distance and the disks take, without the losses and the queues.
   [[nodiscard]] Duration least_time_to_save() const { return least_time_to_save_; }

@@ -175,8 +175,9 @@ void Sequencer::reply_to_heartbeat(FrontendId to, std::optional<Via> via, Instan
     links_->add_frontend(to);
     // A frontend inside this process costs no datagrams, so it need not linger.
     if (to.node() != self_) reply.linger = stamper_->linger();
-    reply.saves_slowly = stamper_->relay().last_save_was_slow();
+    reply.saves_slowly = stamper_->relay().stamps_wait_long(now);
     reply.busy_hosts = directory_.busy_hosts();
+    wire::put(reply.padding, SecondReplyExtension{directory_.pace().recovers()});
     reply.awaits_proxies_for = directory_.pace().awaits_proxies_for();
     reply.allowances = directory_.allowances(to);
     reply.urgent_share_factor =

@@ -446,6 +446,20 @@ TEST(StarvedSequencers, DelayAHandoverOnlyByTheirPauses) {
   EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
 }
 
+// The replicas execute 15,000 calls a second, so a full window of ordinary calls takes 270 ms.
+TEST(OverloadedReplicas, DelayNoHandover) {
+  Cluster cluster(logging_reads({.proxies = 1, .costs = {.execute = 66us}}));
+  const Holders holders(cluster, 20);
+  const Handover handover(cluster);
+  std::deque<Flooder> runners;
+  while (runners.size() < 40) {
+    runners.emplace_back(
+        cluster, Flood{.datagrams_per_second = 40, .targets = addresses_of_proxies(cluster)});
+  }
+  EXPECT_TRUE(handover.is_done_within(1s));
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+}
+
 // Running holders' renewals are lost with the rest, so they need the clock to be slow.
 TEST(FullSequencerNetworks, DelayNoHandover) {
   Cluster cluster({.proxies = 2});

@@ -106,6 +106,21 @@ TEST(WholeOutage, ALateRenewalKeepsItsLeaseThoughASequencerStartsLateAndTakesOve
   }
 }
 
+// The one clock waits for every holder's search, though this lease ends long after that.
+TEST(WholeOutage, OfTheFrontendsDelaysAHandoverOnlyByItsLength) {
+  Cluster cluster;
+  const Handover handover(cluster, 10s);
+  const TrueTime began = cluster.world().now();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+  cluster.run_for(2s);
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
+  cluster.await(cluster.add_client().read(leases::Get{"printer"}));
+  const Duration outage = cluster.world().now() - began;
+  const bool on_time = handover.is_done_within(outage + 100ms);
+  ASSERT_TRUE(handover.is_done_within(outage + 600ms));
+  KNOWN_ISSUE(on_time);
+}
+
 TEST(WholeOutage, StatusShowsThatLeaseTimeAwaitsTheSearch) {
   late_renewals_lost([](Cluster& cluster) {
     for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();

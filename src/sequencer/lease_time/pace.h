@@ -51,6 +51,7 @@ class Pace {
   }
   // Whether the frontends that clients depend on are silent, or are late with urgent calls.
   [[nodiscard]] bool renewals_unserved() const { return renewals_unserved_; }
+  [[nodiscard]] bool recovers() const { return recovery_.goes_on() || frontends_may_be_new_; }
   // What frontends wait for that has been lost more than once.
   [[nodiscard]] LostCalls::Report lost_calls() const { return lost_calls_; }
   // Frontends pass this on to the next sequencer, so that a failover does not restart the wait.

@@ -343,12 +343,13 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [turn-given-back-after-an-outage](turn-given-back-after-an-outage.md): the first waiter went to the back of the line.
 - [threads-starved-each-other](threads-starved-each-other.md): one client's waits for a name had no order.
 - [a-bad-wait-queued](a-bad-wait-queued.md): in Go and Python, a wait with a bad TTL ended as busy.
-- [a-burst-that-kept-being-lost](a-burst-that-kept-being-lost.md): a proxy repeats a datagram that is too large for its link, and other calls are lost with it. Open.
+- [a-burst-that-kept-being-lost](a-burst-that-kept-being-lost.md): a proxy repeats a datagram that is too large for its link, and other calls were lost with it.
 - [a-reserve-full-of-busy-answers](a-reserve-full-of-busy-answers.md): at `--max-results`, a holder's own "busy" answers left no room for its renewals.
 - [an-outage-that-ended-too-early](an-outage-that-ended-too-early.md): after a power cut, lease time ran while holders searched or queued.
 - [a-wrong-mtu-stopped-lease-time](a-wrong-mtu-stopped-lease-time.md): one large call kept every dead holder's lease.
 - [a-mirror-behind-a-still-feed](a-mirror-behind-a-still-feed.md): reads took over only after a second.
 - [false-alarms-of-lease-time](false-alarms-of-lease-time.md): drained proxies, slow syncs, a blinking link and short pauses delayed every handover.
+- [a-flood-with-no-key](a-flood-with-no-key.md): a stranger's datagrams filled a frontend's socket, and slowed lease time.
 - [an-outage-used-up-a-grace](an-outage-used-up-a-grace.md): an old key's grace ran while nobody could use it.
 
 ## Tests

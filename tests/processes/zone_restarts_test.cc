@@ -47,6 +47,32 @@ TEST_F(ZoneDown, EachOtherReplicaRebootsAfterACleanStop) {
   EXPECT_EQ(client->get("printer").wait()->holder_count, 1);
 }
 
+// A handover would take two writes, and leave no time for the one that parks the disk.
+TEST_F(ZoneDown, ALeaderWithASlowDiskParksItInPlaceOfHandingOver) {
+  lose_a_zone();
+  await_service_by({true, true, true});
+  ASSERT_TRUE(works());
+  const std::uint8_t leader = await_service_by({true, true, true}).leader().value();
+  cluster->delay_syncs(leader, 600ms);
+  cluster->terminate(replica_member(leader));
+  ASSERT_TRUE(eventually([&] { return cluster->pid(replica_member(leader)) == 0; }));
+  cluster->delay_syncs(leader, 0s);
+  cluster->reboot(leader);
+  cluster->start(replica_member(leader));
+  EXPECT_TRUE(works());
+}
+
+// The bound leaves a busy machine a second beyond the two that are promised.
+TEST_F(ZoneDown, ALeaderWhoseDiskHangsExitsInTime) {
+  lose_a_zone();
+  const std::uint8_t leader = await_service_by({true, true, true}).leader().value();
+  cluster->delay_syncs(leader, 1h);
+  const Instant began = net::now();
+  cluster->terminate(replica_member(leader));
+  ASSERT_TRUE(eventually([&] { return cluster->pid(replica_member(leader)) == 0; }));
+  EXPECT_LT((net::now() - began) / 1ms, 3000);
+}
+
 TEST_F(ZoneDown, AParkedDiskNeedsItsVouchersAndItsImageNeverCounts) {
   lose_a_zone();
   stop_and_reboot(2);

@@ -22,16 +22,17 @@ ReplicaSet Replica::live_voting_peers() const {
   return live;
 }
 
+bool Replica::is_needed() const {
+  const Membership& group = context_.group;
+  return ledger_.standing().counts_as() == Trust::kVerified && group.voters[context_.self] &&
+         config().version >= kVersion2 && config_settled() &&
+         group.count_voters(live_voting_peers()) + 1 == group.majority();
+}
+
 // A parked disk needs a voucher even after a mere restart. So it is parked only if the group
 // cannot go on without it.
 bool Replica::stop() {
-  const Membership& group = context_.group;
-  const ReplicaSet vouchers = live_voting_peers();
-  if (ledger_.standing().counts_as() == Trust::kVerified && group.voters[context_.self] &&
-      config().version >= kVersion2 && config_settled() &&
-      group.count_voters(vouchers) + 1 == group.majority()) {
-    ledger_.park(vouchers);
-  }
+  if (is_needed()) ledger_.park(live_voting_peers());
   if (!ledger_.parking().parked()) return true;
   ledger_.note_syncs();
   ledger_.write();

@@ -14,10 +14,14 @@ class Departure {
 
   [[nodiscard]] bool requested(Instant now);
   // Nobody has taken over in good time. Leaving anyway is as safe as a crash.
-  [[nodiscard]] bool overdue(Instant now) const { return now - *requested_at_ > kLongest; }
+  [[nodiscard]] bool overdue(Instant now) const { return now - *requested_at_ > kForHandingOver; }
+  // A server exits within two seconds, whatever its disk and its log still have to write.
+  // Any thread may ask.
+  [[nodiscard]] static bool must_exit(Instant now);
 
  private:
-  static constexpr Duration kLongest = 2s;
+  static constexpr Duration kForHandingOver = 1700ms;
+  static constexpr Duration kForLastWrites = 1850ms;
 
   std::optional<Instant> requested_at_;
 };

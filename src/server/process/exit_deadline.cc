@@ -7,6 +7,8 @@
 
 #include "base/background_thread.h"
 #include "base/time.h"
+#include "net/clock.h"
+#include "server/process/departure.h"
 
 namespace tidelock::server {
 
@@ -15,6 +17,7 @@ ExitDeadline::ExitDeadline(int code, std::string last_words)
         // It waits in steps, so that a pause of the whole process costs no line.
         for (int step = 0; step < 10; ++step) {
           if (met_.wait_for(50ms) == std::future_status::ready) return;
+          if (Departure::must_exit(net::now())) break;
         }
         if (!text.empty()) {  // From yet another thread, since the log may be stalled too.
           std::thread([&] {

@@ -6,8 +6,8 @@
 
 namespace tidelock::server {
 
-// Ends the process with `code`, unless it is destroyed within half a second. A supervisor waits for
-// a server that has ended to exit, so that must not depend on its log or its disk.
+// Ends the process with `code`, unless it is destroyed within half a second, and before a Departure
+// runs out. A supervisor waits for the exit, so that must not depend on the log or the disk.
 class ExitDeadline {
  public:
   explicit ExitDeadline(int code, std::string last_words = {});

@@ -7,13 +7,17 @@ namespace tidelock::nopaxos {
 
 Bytes replacement_mark(ReplicaIndex replaced) { return std::to_string(replaced); }
 
+std::optional<ReplicaIndex> marked_in(const Seat& seat) {
+  for (ReplicaIndex other = 0; other < kMaxReplicas; ++other) {
+    if (seat.client_address == replacement_mark(other)) return other;
+  }
+  return std::nullopt;
+}
+
 std::optional<ReplicaIndex> replaced_by(ReplicaIndex place, const MemberList& list) {
   const Seat& own = list.replicas.at(place);
   if (own.id != std::ranges::max_element(list.replicas, {}, &Seat::id)->id) return std::nullopt;
-  for (ReplicaIndex other = 0; other < kMaxReplicas; ++other) {
-    if (own.client_address == replacement_mark(other)) return other;
-  }
-  return std::nullopt;
+  return marked_in(own);
 }
 
 bool is_one_step(const Membership& present, const Membership& next) {

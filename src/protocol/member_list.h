@@ -35,6 +35,9 @@ struct MemberList {
   std::uint64_t proxies = 0;  // After a power cut, the sequencers wait for these.
 
   [[nodiscard]] MembersVersion version() const { return group.version; }
+  // See config::ProxyRecord. Released servers decode no further field, and no spare gets this seat.
+  [[nodiscard]] Bytes& proxy_record() { return replicas.back().client_address; }
+  [[nodiscard]] const Bytes& proxy_record() const { return replicas.back().client_address; }
   [[nodiscard]] Membership group_or(Group founders) const {
     return group.has_changed() ? group : founders.members();
   }
@@ -43,6 +46,7 @@ struct MemberList {
 
 // What a spare logs with its own addition, to say which replica it replaces.
 [[nodiscard]] Bytes replacement_mark(ReplicaIndex replaced);
+[[nodiscard]] std::optional<ReplicaIndex> marked_in(const Seat& seat);
 // The replica that the spare at `place` has yet to remove. Any later addition or removal of a
 // replica ends that duty.
 [[nodiscard]] std::optional<ReplicaIndex> replaced_by(ReplicaIndex place, const MemberList& list);

@@ -26,7 +26,10 @@ class Resizer {
   bool allows_damage_to(const ReplicaHost& replica) {
     std::erase_if(damaged_, [](const ReplicaHost* other) { return !other->has_forgotten(); });
     if (!saved_group(cluster_).has(replica.index())) return false;
-    if (!damaged_.contains(&replica) && damaged_.size() >= (smallest_ - 1) / 2) return false;
+    // A replica that is being replaced counts as one lost disk.
+    const bool one_is_given_up = replaces() && saved_group(cluster_).learner();
+    const std::size_t others = damaged_.size() - damaged_.count(&replica) + one_is_given_up;
+    if (others >= (smallest_ - 1) / 2) return false;
     damaged_.insert(&replica);
     return true;
   }
@@ -44,17 +47,21 @@ class Resizer {
   }
 
  private:
+  [[nodiscard]] bool replaces() const { return cluster_.world().plan.trial == kReplacingTrial; }
+
   // It acts again before a former disk that has run all along could be promoted.
   void act() {
     cluster_.world().timeline.after(random_.spread(1ms, 100ms), [this] { act(); });
     const nopaxos::Membership group = saved_group(cluster_);
     const std::optional<nopaxos::ReplicaIndex> learner = group.learner();
-    if (learner && std::exchange(recruited_in_, group.version) != group.version) {
+    if (learner && std::exchange(recruited_in_, group.version) != group.version &&
+        !(replaces() && group.size() % 2 == 0)) {
       start_recruit(
           cluster_, *learner,
           random_.one_of({Recruit::kEmptyDisk, Recruit::kOtherMachine, Recruit::kFormerDisk}));
     }
     if (stopped_ || (learner && random_.chance(0.9))) return;
+    if (replaces()) return replace_one(group);
     if (group.size() == wanted_ || wanted_ == 0) {
       wanted_ = smallest_ + random_.below(nopaxos::kMaxReplicas + 1 - smallest_);
     }
@@ -63,6 +70,21 @@ class Resizer {
       order_addition(cluster_, place);
     } else if (group.learners[place] || (group.voters[place] && group.size() > wanted_)) {
       order_removal(cluster_, place);
+    }
+  }
+
+  // As a spare does, but with no patience, and now and then for a voter that runs.
+  void replace_one(const nopaxos::Membership& group) {
+    const auto voter = static_cast<nopaxos::ReplicaIndex>(random_.below(nopaxos::kMaxReplicas));
+    if (group.learner() || !group.voters[voter]) return;
+    if (group.size() % 2 == 0 || group.size() > smallest_) {
+      order_removal(cluster_, voter);
+    } else if (!cluster_.replicas()[voter].up() || random_.chance(0.2)) {
+      nopaxos::ReplicaIndex place = 0;
+      while (group.has(place)) ++place;
+      if (order_addition(cluster_, place, voter)) return;
+      if (cluster_.leader().index() != voter && random_.chance(0.7))
+        cluster_.replicas()[voter].crash();
     }
   }
 
@@ -81,7 +103,8 @@ nopaxos::Membership saved_group(Cluster& cluster) {
   return cluster.world().invariants.saved_group();
 }
 
-std::optional<nopaxos::ConfigRefusal> order_group(Cluster& cluster, nopaxos::Membership next) {
+std::optional<nopaxos::ConfigRefusal> order_group(Cluster& cluster, nopaxos::Membership next,
+                                                  std::optional<nopaxos::ReplicaIndex> replaces) {
   ReplicaHost& leader = cluster.leader();
   if (!leader.up()) return nopaxos::ConfigRefusal::kNotLeader;
   nopaxos::ClusterConfig config = leader.replica().config();
@@ -90,16 +113,20 @@ std::optional<nopaxos::ConfigRefusal> order_group(Cluster& cluster, nopaxos::Mem
   ++config.number;
   next.version = std::max(next.version.next(), {cluster.world().date().value});
   config.members.group = next;
+  if (replaces) {
+    config.members.replicas[next.learner().value()].client_address =
+        nopaxos::replacement_mark(*replaces);
+  }
   return leader.reconfigure(config);
 }
 
-std::optional<nopaxos::ConfigRefusal> order_addition(Cluster& cluster,
-                                                     nopaxos::ReplicaIndex place) {
+std::optional<nopaxos::ConfigRefusal> order_addition(
+    Cluster& cluster, nopaxos::ReplicaIndex place, std::optional<nopaxos::ReplicaIndex> replaces) {
   cluster.provide_machines(place + 1);
   cluster.replicas()[place].give_up_place();
   nopaxos::Membership next = saved_group(cluster);
   next.learners[place] = true;
-  return order_group(cluster, next);
+  return order_group(cluster, next, replaces);
 }
 
 std::optional<nopaxos::ConfigRefusal> order_removal(Cluster& cluster, nopaxos::ReplicaIndex place) {

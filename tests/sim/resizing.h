@@ -9,6 +9,7 @@
 namespace tidelock::sim {
 
 inline constexpr std::string_view kResizingTrial = "resizing";
+inline constexpr std::string_view kReplacingTrial = "replacing";  // Additions are spares'.
 
 // What the machine that takes a place starts with.
 enum class Recruit : std::uint8_t { kEmptyDisk, kOtherMachine, kFormerDisk };
@@ -17,8 +18,12 @@ enum class Recruit : std::uint8_t { kEmptyDisk, kOtherMachine, kFormerDisk };
 [[nodiscard]] nopaxos::Membership saved_group(Cluster& cluster);
 
 // Each gives one order to the last leader, and returns at once.
-std::optional<nopaxos::ConfigRefusal> order_group(Cluster& cluster, nopaxos::Membership next);
-std::optional<nopaxos::ConfigRefusal> order_addition(Cluster& cluster, nopaxos::ReplicaIndex place);
+// A spare names the voter that it `replaces`.
+std::optional<nopaxos::ConfigRefusal> order_group(
+    Cluster& cluster, nopaxos::Membership next, std::optional<nopaxos::ReplicaIndex> replaces = {});
+std::optional<nopaxos::ConfigRefusal> order_addition(
+    Cluster& cluster, nopaxos::ReplicaIndex place,
+    std::optional<nopaxos::ReplicaIndex> replaces = {});
 std::optional<nopaxos::ConfigRefusal> order_removal(Cluster& cluster, nopaxos::ReplicaIndex place);
 // Starts the learner in `place`, with the configuration file that the addition wrote.
 void start_recruit(Cluster& cluster, nopaxos::ReplicaIndex place, Recruit recruit);

@@ -223,6 +223,45 @@ TEST(Resizing, ARemovedMachineAndALaggardStartNoViewThoughItsPlaceHasBeenFilled)
   EXPECT_TRUE(still_held(cluster, held));
 }
 
+TEST(Resizing, ASpareThatDiesAtTheFirstChangeOfVotersStopsNothing) {
+  for (const std::uint8_t size : {3, 5}) {
+    Cluster cluster(founded_by(size));
+    make_leader(cluster, 0);
+    const CallPtr held = hold_for_long(cluster, "printer");
+    const nopaxos::ReplicaSet founders = saved_group(cluster).voters;
+    for (int dead = 1; dead <= size / 2; ++dead) cluster.replicas()[dead].crash();
+    cluster.run_for(200ms);
+    ASSERT_EQ(order_addition(cluster, size, 1), std::nullopt);
+    cluster.run_until("it is a learner", [&] { return saved_group(cluster).has(size); });
+    cluster.run_for(1s);
+    EXPECT_EQ(saved_group(cluster).voters, founders);  // The spare has not caught up.
+
+    start_recruit(cluster, size, Recruit::kEmptyDisk);
+    cluster.run_until("the voters change", [&] { return saved_group(cluster).voters != founders; });
+    cluster.replicas()[size].crash();
+    cluster.run_for(1s);
+    EXPECT_TRUE(saves_within_a_second(cluster));
+    EXPECT_EQ(saved_group(cluster).size(), size);  // So the next spare can begin.
+    EXPECT_FALSE(saved_group(cluster).has(1));
+    EXPECT_TRUE(still_held(cluster, held));
+  }
+}
+
+TEST(Resizing, AtVersion2ASpareThatDiesAsItVotesStopsNothing) {
+  Plan plan = founded_by(3);
+  plan.version = nopaxos::kVersion2;
+  Cluster cluster(plan);
+  make_leader(cluster, 0);
+  cluster.replicas()[1].crash();
+  cluster.run_for(200ms);
+  ASSERT_EQ(order_addition(cluster, 3, 1), std::nullopt);
+  cluster.run_until("it is a learner", [&] { return saved_group(cluster).has(3); });
+  start_recruit(cluster, 3, Recruit::kEmptyDisk);
+  cluster.run_until("it votes", [&] { return saved_group(cluster).voters[3]; });
+  cluster.replicas()[3].crash();
+  KNOWN_ISSUE(saves_within_a_second(cluster));
+}
+
 void sweep_changes(std::string_view trial, std::uint64_t seeds) {
 #ifdef __SANITIZE_ADDRESS__
   seeds /= 15;
@@ -239,6 +278,8 @@ void sweep_changes(std::string_view trial, std::uint64_t seeds) {
 TEST(Sweep, AGroupThatIsResizedDuringStormsKeepsEveryPromise) {
   sweep_changes(kResizingTrial, 300);
 }
+
+TEST(Sweep, SparesThatStepInDuringStormsKeepEveryPromise) { sweep_changes(kReplacingTrial, 90); }
 
 TEST(Sweep, InterruptedChangesOfMembersLoseNothing) { sweep_changes(kTornChangesTrial, 75); }
 

@@ -9,5 +9,6 @@
 **Fix.** With no mark, a spare reads that file. It writes one once its addition is logged, so a refusal leaves none. A rotation waits only for spares that say that they have other keys.
 
 **Cost.** A spare that is down, or runs 0.3.0, is again left with the old key unless the operator copies the new one. That is open: the replicas cannot tell those from a spare that is gone for good.
+A spare that is down needs the rotation to wait, and one that is gone, or stolen, needs it to end. `silent` and `down-for-a-rotation` do the very same, and expect opposite answers.
 
 **Test.** In `tests/faults`: `spares.py upgraded`, `can-roll-back` and `silent`. `down-for-a-rotation` is expected to fail.

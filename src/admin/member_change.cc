@@ -86,12 +86,19 @@ Member MemberChange::add_replica(config::Replica replica, std::optional<std::uin
 
 Member MemberChange::add_frontend(Member::Role role, config::Sequencer frontend) {
   require_zone(frontend.zone);
+  // An earlier run may have made the change, and ended before it knew that.
+  if (const std::optional added = find(role, frontend)) {
+    if (!exists(*added, result_)) put_in_place(result_.proxies, added->index, frontend);
+    check_result();
+    return *added;
+  }
   require_no_learner();
   const bool is_proxy = role == Member::Role::kProxy;
   const Member member = vacancy(role, is_proxy ? nopaxos::kMaxProxies : nopaxos::kMaxSequencers);
   if (is_proxy) {
     next_.proxies |= bit_of(member);
     next_.removed_proxies &= ~bit_of(member);
+    proxies_.add(member.index, frontend);
   } else {
     frontend.id = next_.version();
     next_.sequencers[member.index] = {frontend.id, frontend.peer_address.text(),
@@ -111,6 +118,8 @@ void MemberChange::remove(Member member) {
   if (member.role == Member::Role::kSequencer) return remove_sequencer(member.index);
   next_.proxies &= ~bit_of(member);
   next_.removed_proxies |= bit_of(member);
+  proxies_.remove(member.index,
+                  exists(member, before_) ? before_.proxies[member.index] : config::Proxy());
   put_in_place(result_.proxies, member.index, {});
   save();
 }
@@ -124,13 +133,12 @@ void MemberChange::move_replica(std::uint8_t index) {
 
 void MemberChange::remove_replica(std::uint8_t index) {
   next_.group.learners[index] = false;
-  if (std::exchange(next_.group.voters[index], false)) {
-    require_no_learner();
-    if (next_.group.size() < nopaxos::kMinReplicas) {
-      throw member_refusal("a group needs {} voters; add a replica first", nopaxos::kMinReplicas);
-    }
-    require_no_objection();
+  const bool votes = std::exchange(next_.group.voters[index], false);
+  if (votes) require_no_learner();
+  if (next_.group.size() < nopaxos::kMinReplicas) {
+    throw member_refusal("a group needs {} voters; add a replica first", nopaxos::kMinReplicas);
   }
+  if (votes) require_no_objection();
   if (status_.leader() == index) {
     const auto succeeded = [&](const ClusterStatus& now) {
       return now.serving() && now.leader() != index;
@@ -165,6 +173,25 @@ void MemberChange::remove_sequencer(std::uint8_t index) {
   save();
 }
 
+// A proxy that only our file lists has not been added.
+std::optional<Member> MemberChange::find(Member::Role role,
+                                         const config::Sequencer& frontend) const {
+  const auto is_same = [&](const config::Sequencer& one) {
+    return one.client_address == frontend.client_address &&
+           one.peer_address == frontend.peer_address && one.zone == frontend.zone;
+  };
+  if (role == Member::Role::kSequencer) {
+    const auto found = std::ranges::find_if(before_.sequencers, is_same);
+    if (found == before_.sequencers.end()) return std::nullopt;
+    return sequencer_member(found - before_.sequencers.begin());
+  }
+  const std::optional index = proxies_.index_of(frontend);
+  if (!index || (exists(proxy_member(*index), before_) && !is_same(before_.proxies[*index]))) {
+    return std::nullopt;
+  }
+  return proxy_member(*index);
+}
+
 // Our file lacks a proxy that another operator has added, and the log one that only a file lists.
 bool MemberChange::is_taken(Member place) const {
   if (exists(place, surveyed_)) return true;
@@ -172,12 +199,14 @@ bool MemberChange::is_taken(Member place) const {
          ((next_.proxies & bit_of(place)) != 0 || status_.unlisted_proxies().contains(place.index));
 }
 
-// A proxy has no id, so only its index can tell a removed one to exit. That index is reused last.
+// If the log does not name a removed proxy, only its index can tell it to exit. That is reused
+// last.
 Member MemberChange::vacancy(Member::Role role, std::size_t places) const {
   std::optional<Member> used_before;
   for (Member member{role}; member.index < places; ++member.index) {
     if (is_taken(member)) continue;
-    if (role != Member::Role::kProxy || (next_.removed_proxies & bit_of(member)) == 0) {
+    if (role != Member::Role::kProxy || (next_.removed_proxies & bit_of(member)) == 0 ||
+        proxies_.names_removed(member.index)) {
       return member;
     }
     if (!used_before) used_before = member;
@@ -234,12 +263,17 @@ void MemberChange::require_no_objection() const {
   if (const std::optional why = objection(status_)) throw member_refusal("{}", *why);
 }
 
-void MemberChange::save() {
-  result_.members_version = next_.version();
+// Every server must be able to read a file with these addresses.
+void MemberChange::check_result() {
   config::count_members(result_);
-  // Every server must be able to read a file with these addresses.
   const config::Path name = "the new configuration";
   std::ignore = config::parse(config::format(result_, name), name);
+}
+
+void MemberChange::save() {
+  result_.members_version = next_.version();
+  check_result();
+  if (logged_.version >= nopaxos::kVersion3) proxies_.store_in(next_);
 
   nopaxos::ClusterConfig next = logged_;
   ++next.number;

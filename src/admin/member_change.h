@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "admin/reconfiguration.h"
+#include "config/proxy_record.h"
 #include "leases/operations.h"
 
 namespace tidelock::server {
@@ -32,6 +33,8 @@ class MemberChange {
   [[nodiscard]] const config::Config& result() const { return result_; }
 
  private:
+  [[nodiscard]] std::optional<Member> find(Member::Role role,
+                                           const config::Sequencer& frontend) const;
   [[nodiscard]] bool is_taken(Member place) const;
   [[nodiscard]] Member vacancy(Member::Role role, std::size_t places) const;
   void require_no_learner() const;
@@ -40,6 +43,7 @@ class MemberChange {
   void require_no_objection() const;
   void remove_replica(std::uint8_t index);
   void remove_sequencer(std::uint8_t index);
+  void check_result();
   void save();
 
   ListPrincipals list_principals_;
@@ -52,6 +56,7 @@ class MemberChange {
   ClusterStatus status_;
   nopaxos::Membership group_;  // Before the change.
   nopaxos::MemberList next_;   // Its version is the id of a new member.
+  config::ProxyRecord proxies_{next_};
 };
 
 }  // namespace tidelock::server

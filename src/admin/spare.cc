@@ -88,6 +88,27 @@ class SpareLookout {
     return replica_at(spare().machine.address, config());
   }
 
+  // An outdated file may list this address as a replica that is long gone.
+  [[nodiscard]] bool has_place_by(const ClusterStatus& status) const {
+    bool one_has_a_log = false;
+    for (const std::optional<ReplicaReport>& report : status.replicas) {
+      if (!report) continue;
+      if (report->peers.members > config().members_version) return false;
+      one_has_a_log = one_has_a_log || report->status.standing.trust != nopaxos::Trust::kLost;
+    }
+    const std::optional own = own_place();
+    return one_has_a_log && own && status.group().has(own->index);
+  }
+
+  // Whether the replica whose data it holds has left the group since.
+  [[nodiscard]] bool was_removed() const {
+    const nopaxos::MemberList joined = remembered_members(spare().machine);
+    const auto* own =
+        std::ranges::find(joined.replicas, spare().machine.address.text(), &nopaxos::Seat::address);
+    if (own == joined.replicas.end() || members_.version() < joined.version()) return false;
+    return members_.replicas[own - joined.replicas.begin()].id != own->id;
+  }
+
   // For a spare with data and no place. To every other server, a new address in its entry looks
   // like a new spare. So only a file that lists the replica itself can move that.
   [[nodiscard]] std::string advice_on_data() const {
@@ -165,12 +186,14 @@ void require_fit_machine(const config::Replica& machine, const Binding& binding,
   const net::UdpSocket own(binding.for_peers(machine.address.resolve()));
 }
 
-// Returns once the spare is a member, or false on SIGTERM.
+// Returns once the spare is a member, or false on SIGTERM or if it has been removed.
 bool await_membership(SpareLookout& lookout, const Binding& binding) {
   Departure departure;
   SparePolicy policy(lookout.spare());
+  bool has_place = false;
   const auto volunteer = [&](const ClusterStatus& status) {
-    if (lookout.own_place()) return;
+    has_place = lookout.has_place_by(status);
+    if (lookout.own_place() || lookout.was_removed()) return;
     const config::Replica& machine = lookout.spare().machine;
     policy.follow(lookout.spare());
     const std::optional dead = policy.observe(status, lookout.config(), net::now());
@@ -191,14 +214,21 @@ bool await_membership(SpareLookout& lookout, const Binding& binding) {
   log::info("standing by", {{"address", lookout.spare().machine.address.text()}});
   for (; !departure.requested(net::now()); std::this_thread::sleep_for(kSpareLooksEvery)) {
     lookout.look(volunteer);
-    if (lookout.own_place()) return true;
+    if (has_place || (lookout.own_place() && holds_data(lookout.spare().machine))) return true;
+    if (!lookout.was_removed()) continue;
+    log::warn(
+        "this server has been removed from the cluster",
+        {{"advice",
+          "turn off whatever restarts it, or move its data aside to use it as a spare again"}});
+    break;
   }
   return false;
 }
 
 // The replaced replica goes even if it has come back, unless an operator has changed the replicas.
+// From cluster version 3 on, the leader has already removed one that stayed dead.
 void remove_replaced(const std::stop_token& stop, SpareLookout& lookout) {
-  bool had_work = false;
+  bool had_work = lookout.members().group.learners[lookout.own_place().value().index];
   bool done = false;
   const auto remove = [&](const ClusterStatus& status) {
     const std::optional own = lookout.own_place();

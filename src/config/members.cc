@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "config/proxy_record.h"
+
 namespace tidelock::config {
 namespace {
 
@@ -82,7 +84,9 @@ nopaxos::MemberList seed_members(nopaxos::MemberList logged, const Config& confi
   const nopaxos::MemberList listed = list_members(config);
   if (!logged.group.has_changed() || logged.version() < config.members_version) {
     logged.group = listed.group;
+    const Bytes record = logged.proxy_record();
     logged.replicas = listed.replicas;
+    logged.proxy_record() = record;
     logged.sequencers = listed.sequencers;
     logged.removed_proxies &= ~proxy_bits(config);
   }
@@ -112,8 +116,10 @@ Config with_members(Config config, const nopaxos::MemberList& list) {
   take_seats(config.sequencers, list.sequencers, [](const nopaxos::Seat& seat, const Sequencer&) {
     return Sequencer{address_or_none(seat.client_address), address_or_none(seat.address)};
   });
+  const ProxyRecord record(list);
   for (std::size_t index = 0; index < config.proxies.size(); ++index) {
-    if ((list.removed_proxies >> index & 1) != 0) config.proxies[index] = {};
+    Proxy& proxy = config.proxies[index];
+    if ((list.removed_proxies >> index & 1) != 0 || record.has_removed(index, proxy)) proxy = {};
   }
   count_members(config);
   return config;

@@ -69,14 +69,50 @@ def addresses() -> None:
 
 
 def proxies() -> None:
+    """Three machines have one index in turn. The second is removed with a file that lacks it."""
     site = Site(proxies=1)
     other = Machine().copy_from(site.desk)
     indexes = [site.desk.add("proxy").index, other.add("proxy").index]
-    removed = site.desk.add("proxy")
-    site.desk.must("remove-proxy", removed.index)
-    indexes += [removed.index, site.desk.add("proxy").index]
-    code = removed.cli("proxy", removed.index, seconds=15).returncode
-    verdict(len(set(indexes)) == 4 and code == 0, f"four additions got the indexes {indexes}, and the removed proxy exited {code}")
+    gone = []
+    for remover in (site.desk, other):
+        gone.append(site.desk.add("proxy"))
+        remover.must("remove-proxy", gone[-1].index)
+    present = site.desk.add("proxy").start()
+    indexes += [machine.index for machine in (*gone, present)]
+    codes = [machine.cli("proxy", machine.index, seconds=15).returncode for machine in gone] + [present.process.poll()]
+    verdict(indexes == [1, 2, 3, 3, 3] and codes == [0, 0, None], f"the additions got the indexes {indexes}, and the last three exited {codes}")
+
+
+def moved_proxy() -> None:
+    """Only the proxy's own file has the addresses that it had when it was removed."""
+    site = Site()
+    old = site.desk.add("proxy")
+    old.edit(f'"{old.host}:', '"127.0.2.1:')
+    site.desk.must("remove-proxy", 0)
+    site.desk.add("proxy").start()
+    code = old.cli("proxy", 0, seconds=5).returncode
+    verdict(code == 0, f"the removed proxy exited {code}")
+
+
+def old_address() -> None:
+    site = Site()
+    late = Machine().copy_from(site.desk)
+    site.replace(site.replicas[2])
+    seen = late.members("replica")[2]
+    verdict(seen["answers"], f"a command with the file from before `replace` sees {seen}")
+
+
+def repeated() -> None:
+    """The first run may have ended before it could write its file."""
+    site = Site()
+    late = Machine().copy_from(site.desk)
+    for role in ("proxy", "sequencer"):
+        new = site.desk.add(role)
+        for desk in (site.desk, late):
+            run = desk.persist(f"add-{role}", new.client_address, new.address)
+            if f"added {role} {new.index}" not in run.stdout or new.address not in desk.config.read_text():
+                verdict(False, f"a second add-{role} exited {run.returncode}: {last_line(run.stderr or run.stdout)}")
+    verdict(True, "each repeated addition named the server that the first had added")
 
 
 def removed() -> None:
@@ -212,6 +248,6 @@ def old_client_of_a_proxy() -> None:
 
 
 {"running-monitor": running_monitor, "shorter-names": shorter_names, "replaced-machine": replaced_machine,
- "old-client-of-a-proxy": old_client_of_a_proxy,
+ "old-client-of-a-proxy": old_client_of_a_proxy, "repeated": repeated, "moved-proxy": moved_proxy, "old-address": old_address,
  "commands": commands, "monitor": monitor, "addresses": addresses, "proxies": proxies, "removed": removed, "loss": loss,
  "lost-change": lost_change}[sys.argv[1]]()

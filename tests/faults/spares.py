@@ -144,6 +144,38 @@ def site_with_a_voting_spare() -> Site:
     return site
 
 
+def removed() -> None:
+    """M4: a spare that had joined is removed while it is down, and comes back with its data."""
+    site = site_with_a_voting_spare()
+    spare = site.spares[0]
+    site.desk.add("replica").start()
+    site.desk.must("wait-healthy")
+    spare.stop()
+    site.desk.must("remove-replica", 3)
+    code = spare.cli("spare", 0, seconds=15).returncode
+    verdict(code == 0, f"the removed spare exited {code}")
+
+
+def starts_first() -> None:
+    """A replaced machine is listed as the next spare, and starts before the servers."""
+    site = site_with_a_voting_spare()
+    repaired = site.replicas.pop(0)
+    repaired.lose_disk()
+    repaired.role, repaired.index = "spare", 1
+    with open(site.desk.config, "a") as file:
+        file.write(f'[[spares]]\naddress = "{repaired.address}"\ndata = "data"\nreplace_after = "2s"\n')
+    for machine in site.servers():
+        machine.stop()
+    need(repaired.copy_from(site.desk).start().says("standing by"), "the spare did not start")
+    time.sleep(1)
+    for machine in site.servers():
+        machine.copy_from(site.desk).start()
+    site.desk.must("wait-healthy")
+    site.replicas[0].stop()
+    done = repaired.says("replacement finished")
+    verdict(done, f"the spare that had started first stepped in: {done}")
+
+
 def before_zones() -> None:
     site = site_with_a_voting_spare()
     site.add_zones("abcbca")
@@ -181,4 +213,4 @@ def new_address_alone() -> None:
 {"before-zones": before_zones, "new-address": new_address, "new-address-alone": new_address_alone,
  "after-replace": after_replace, "after-zones": after_zones, "emptied": emptied, "former-machine": former_machine, "rotation": rotation,
  "silent": rotation_beside_a_silent_one, "down-for-a-rotation": down_for_a_rotation, "upgraded": upgraded, "can-roll-back": can_roll_back,
- "dies-as-it-votes": dies_as_it_votes}[sys.argv[1]]()
+ "dies-as-it-votes": dies_as_it_votes, "removed": removed, "starts-first": starts_first}[sys.argv[1]]()

@@ -97,7 +97,8 @@ Details changed_limits(const Limits& old, const Limits& now) {
   return details;
 }
 
-Details changed_members(const nopaxos::MemberList& old, const nopaxos::MemberList& now) {
+Details changed_members(nopaxos::MemberList old, const nopaxos::MemberList& now) {
+  old.proxy_record() = now.proxy_record();  // It says nothing about the seat that holds it.
   Details details;
   const auto compare = [&](std::string_view role, const auto& before, const auto& after) {
     for (std::size_t i = 0; i < after.size(); ++i) {

@@ -1,0 +1,19 @@
+# A new proxy no longer got the lowest free index
+
+**Found by** an independent test of changes of members, written for release 0.3.0.
+
+**How it showed.** A script removed proxy 1, added a proxy, and started `tidelock proxy 1`, which exited as removed. And once all 64 indexes had been used, a removed proxy ran on beside its successor (M4).
+
+**Cause.** The log knew a proxy only by its index. So [an earlier fix](members-rebuilt-from-a-file.md) could tell a removed proxy to exit only by keeping that index vacant.
+
+**Fix.** From cluster version 3 on, the member list records each addition and removal of a proxy: four bytes, with the index and a hash of the two addresses. A proxy exits if the record has its removal, and its index is reused at once.
+An index whose last proxy the record does not name is still reused last. Released servers decode no further field, so the record lies in one that the last replica's seat never uses.
+
+Logging the present proxy's address, and stopping every other, would have needed no history. It was rejected, since a proxy could then no longer move by a change of its file. An `id` in the file was too: both releases refuse that key.
+
+**What remains.** The record has the room that the list's 800 bytes leave, which is about 140 entries with IP addresses, and then drops its oldest.
+Nor does it know an address that only the removed proxy's own file had. Such a proxy runs on if its index was reused, as in 0.3.0.
+
+**Cost.** The member list, which servers send each other every 100 ms, grows to 800 bytes at most.
+
+**Test.** `outdated_files.py proxies`. `outdated_files.py moved-proxy` is expected to fail.

@@ -6,6 +6,7 @@
 #include "sim/holders.h"
 #include "sim/sweep.h"
 #include "sim/torn_changes.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {

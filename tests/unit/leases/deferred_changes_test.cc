@@ -1,5 +1,6 @@
 // The machine does some of a request's work in later slots. No client should be able to tell.
 #include <deque>
+#include <random>
 
 #include "leases/streams.h"
 #include "support/known_issue.h"
@@ -337,6 +338,38 @@ TEST_F(DeferredChanges, AMembersTransferHasItsDateThoughDozensFollowInOneLap) {
       ASSERT_EQ(told[i].event, Event::kTransferred);
       EXPECT_EQ(told[i].time, told[i - 1].time + 1ms) << name;
     }
+  }
+}
+
+TEST_F(DeferredChanges, EveryMemberReachesTheLastOfManyQuickHolders) {
+  std::array heirs{user_with({{{Right::kHold, ""}}, {.leases = 301}}),
+                   user_with({{{Right::kHold, ""}}, {.leases = 301}})};
+  User* holder = heirs.data();
+  Job job(*holder, "job", machines(300, 100));
+  ASSERT_EQ(win(job, "job").size(), 300);
+  std::mt19937 dice(1);
+  for (int round = 0; round < 60; ++round) {
+    for (auto moves = 1 + dice() % 40; moves > 0; --moves) {
+      User* heir = &heirs[dice() % 2];
+      const Secret secret = heir->new_secret();
+      if (dice() % 2 == 0) {
+        as<HandedOff>(holder->write(HandOff{job.lease}));
+        job.lease = {as<Adopted>(heir->write(Adopt{job.lease, secret})).token, secret};
+      } else {
+        const Token ticket = as<Transferred>(holder->write(Transfer{job.lease, {9}})).ticket;
+        service.pass(dice() % 3 * 40us);
+        job.lease = {as<Granted>(heir->write(Redeem{{ticket, {9}}, secret, 1min})).token, secret};
+      }
+      holder = heir;
+      as<Busy>(bob.try_acquire(fmt::format("m/{}", 100 + dice() % 300)));
+      service.pass(dice() % 3 * 40us);
+      if (dice() % 50 == 0) reload();
+      ASSERT_EQ(reason(holder->try_acquire("one-more")), Reason::kFull);
+    }
+    for (int ticks = 0; members("job").empty(); service.pass(20us)) ASSERT_LT(++ticks, 150);
+    const Members all = members("job");
+    ASSERT_EQ(all.size(), 300);
+    for (const auto& [name, token] : all) ASSERT_TRUE(service.validate(name, token)) << round;
   }
 }
 

@@ -190,8 +190,9 @@ std::vector<Tenure> NameHistory::at(WallTime time) const {
 }
 
 bool NameHistory::covers(WallTime time) const {
-  return std::ranges::any_of(covered,
-                             [&](Span span) { return span.from < time && time < span.to; });
+  const auto is_around = [&](Span span) { return span.from < time && time < span.to; };
+  const auto is_named = [](const Tenure& tenure) { return tenure.holder.contains("principal"); };
+  return std::ranges::any_of(covered, is_around) && std::ranges::all_of(at(time), is_named);
 }
 
 NameHistory history_of(const Path& directory, const std::string& name) {

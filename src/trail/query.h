@@ -31,6 +31,7 @@ struct NameHistory {
   std::vector<Span> covered;    // At these times the name had no other holder.
 
   [[nodiscard]] std::vector<Tenure> at(WallTime time) const;
+  // Whether at() has every holder of that time, each with its principal.
   [[nodiscard]] bool covers(WallTime time) const;
 };
 

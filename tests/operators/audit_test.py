@@ -51,3 +51,16 @@ class Audit(Running):
         file = self.folder / "trail" / "audit-00000001.jsonl"
         eventually(lambda: audit.poll() is not None or "machine/7" in file.read_text())
         self.assertIsNone(audit.poll())
+
+    def test_a_restarted_recorder_sits_out_a_refusal_but_a_new_one_exits(self):
+        self.must("add-principal", "resumer", "old.key", "--read", "", "--timeout", "60s")
+        first = self.spawn("audit", "resumed", "--key", "old.key", stdout=subprocess.PIPE)
+        self.assertIn(b"recording", first.stdout.readline())
+        first.terminate()
+        first.wait()
+        self.must("rotate-principal", "resumer", "new.key", "--grace", "0s", "--timeout", "60s")
+        self.assertEqual(self.tidelock("audit", "fresh", "--key", "old.key").returncode, 2)
+        audit = self.spawn("audit", "resumed", "--key", "old.key", stdout=subprocess.PIPE)
+        eventually(lambda: "key" in (self.folder / "audit.log").read_text())
+        (self.folder / "new.key").rename(self.folder / "old.key")
+        self.assertIn(b"recording", audit.stdout.readline())

@@ -116,6 +116,7 @@ struct Audit {
     const std::uint64_t keep = keep_mib << kMibShift;
     trail::Recorder recorder(source, directory, prefix,
                              {std::min(trail::Retention{}.file_bytes, keep / 16), keep});
+    const bool is_new = trail::file_numbers(directory).empty();
     bool is_announced = false;
     std::optional<Failure::Code> trouble;
     while (!doorbell.wait(net::now() + (trouble ? 200ms : 0ms))) {
@@ -123,9 +124,9 @@ struct Audit {
       const std::optional<Failure> failure = recorder.step();
       if (recorder.gaps() > gaps)
         warn("tidelock: the cluster no longer has what came next; the gap is marked\n");
-      // A refusal at the start is a mistake. A later one can pass, as when `accept-loss` has
+      // A refusal at a trail's start is a mistake. A later one can pass, as when `accept-loss` has
       // suspended the key, and an exit would leave the rest unrecorded.
-      if (failure && !is_announced && failure->code != Failure::Code::kNotExecuted) {
+      if (failure && is_new && !is_announced && failure->code != Failure::Code::kNotExecuted) {
         recorder.finish();
         return report(options, *failure);
       }
@@ -161,7 +162,10 @@ struct Audit {
     print(options, head);
     for (const trail::Tenure& tenure : tenures) print(options, tenure.json());
     if (is_complete) return Exit::kDone;
-    warn("tidelock: others may have held the name at that time; the files cover {}\n", covered);
+    warn(
+        "tidelock: the files may not name everybody who held the name at that time; they cover "
+        "{}\n",
+        covered);
     return Exit::kRefused;
   }
 };

@@ -127,6 +127,7 @@ class Trail : public testing::Test {
       if (!history.covers(time)) continue;
       ++covered;
       EXPECT_EQ(found.size(), truth != 0 ? 1 : 0) << name << " " << leases::time_text(time);
+      for (const Tenure& tenure : found) EXPECT_TRUE(tenure.holder.contains("principal"));
     }
     return covered;
   }
@@ -197,6 +198,20 @@ TEST_F(Trail, AListingThatIsAheadOfTheChangesSaysNothingOfEarlierTimes) {
   catch_up();
   EXPECT_EQ(check_answers("went"), 0);
   EXPECT_EQ(check_answers("came"), 0);
+}
+
+TEST_F(Trail, CoversNoTimeWhoseHolderItCannotName) {
+  cluster.flip("a");
+  cluster.flip("m");
+  restart();
+  ASSERT_FALSE(recorder->step());
+  cluster.flip("m");  // Released before the listing reaches it.
+  const WallTime released = cluster.now;
+  catch_up();
+  const NameHistory history = history_of(directory, "m");
+  EXPECT_EQ(history.at(released - 1s).size(), 1);
+  EXPECT_FALSE(history.covers(released - 1s));
+  EXPECT_TRUE(history.covers(released + 1s));
 }
 
 TEST_F(Trail, CoversNoTimeWhoseChangesAreStillOwed) {

@@ -23,6 +23,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [commands-in-an-election](commands-in-an-election.md): `handover` and `failover` judged the cluster by one survey.
 - [a-trail-that-began-afresh](a-trail-that-began-afresh.md): after a full disk, the trail lost changes and marked no gap.
 - [a-trail-that-ended-at-a-loss](a-trail-that-ended-at-a-loss.md): `audit` exited when `accept-loss` suspended its key.
+- [a-complete-answer-with-no-holder](a-complete-answer-with-no-holder.md): `audit --at` was complete, but named nobody.
 - [answers-that-the-bench-dropped](answers-that-the-bench-dropped.md): the bench left some answers unchecked, and reported live leases as lost.
 - [a-sigcont-that-overtook-ctrl-z](a-sigcont-that-overtook-ctrl-z.md): Ctrl-Z could leave the script around `run` stopped for ever.
 

@@ -103,12 +103,29 @@ func TestManyLeasesOwnContextsEndAtTheirDoubtBesideACrowd(t *testing.T) {
 	equal(t, late.Load(), false)
 }
 
+func TestALeaseStaysSafeBesideACrowdThatAsksAboutIt(t *testing.T) {
+	for name, isSafe := range map[string]func(*Lease) bool{
+		"safe":    (*Lease).Safe,
+		"context": func(lease *Lease) bool { return lease.Context().Err() == nil },
+	} {
+		lease := must(connect(t, patient(t)).TryAcquire(ctx, t.Name()+name, Options{TTL: 3 * time.Second}))
+		var lapsed atomic.Bool
+		crowd(Now().Add(5*time.Second), func() bool {
+			if !isSafe(lease) {
+				lapsed.Store(true)
+			}
+			return !lapsed.Load()
+		})
+		equal(t, []any{name, lapsed.Load()}, []any{name, false})
+	}
+}
+
 // A known issue, expected to fail: see journal/bugs/busy-go.md.
-func TestALeaseStaysSafeBesideACrowd(t *testing.T) {
+func TestALeaseStaysSafeBesideACrowdThatNeverAsks(t *testing.T) {
 	lease := must(connect(t, patient(t)).TryAcquire(ctx, t.Name(), Options{TTL: 3 * time.Second}))
 	var lapsed atomic.Bool
 	crowd(Now().Add(5*time.Second), func() bool {
-		if !lease.Safe() {
+		if lease.SafeUntil() <= Now() {
 			lapsed.Store(true)
 		}
 		return !lapsed.Load()

@@ -45,4 +45,11 @@ A second attempt had each timer's callback read the socket itself, without block
 That delays the lapse and does not prevent it, so it was dropped. Presumably one preemption while the mutex is held stops every other timer for a whole turn of the queue.
 A process of its own for renewals, as [in Python](busy-python.md), was not tried.
 
-**Test.** `TestALeaseStaysSafeBesideACrowd`, which is expected to fail.
+**Fix, in part.** Only the goroutines that compute can shorten the queue. While a renewal is late, `Safe`, `Standing` and the lease's context call `runtime.Gosched` every 100 µs.
+A turn of 300 goroutines then takes about 30 ms, and not 3 to 6 s. A caller that comes over 2 ms after the last one does not yield, since it may be a watchdog that a timer has woken.
+
+**Cost.** One more reading of the clock in each of those calls.
+
+**What remains.** Goroutines that never ask, or that ask more than 2 ms apart, still starve renewals. Only a thread outside Go's scheduler can help them, which takes cgo or a second process.
+
+**Tests.** `TestALeaseStaysSafeBesideACrowdThatAsksAboutIt`. `TestALeaseStaysSafeBesideACrowdThatNeverAsks` is expected to fail.

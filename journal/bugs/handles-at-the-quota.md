@@ -35,3 +35,15 @@ The operators' reserve is again exactly 1,000 beyond the limit, as at deb9149, s
 **Found by:** an independent tester of the second fix. **Still open.** Sixteen principals with 1,000 guests each fill the 16,000, and a script of any other that is at its quota cannot renew (D19, D52).
 Each needs its own key and a live lease. Room for every principal would change the replicated state machine and the bound in its snapshots, and so a released format. It was not tried.
 Expected to fail: `Access.AHandleIsRenewedThoughOtherPrincipals…`.
+
+## Killed guests kept their room for five minutes
+
+A script that is killed says no `Goodbye`. So four such scripts a second filled a principal's room for guests.
+
+**Fix.** From cluster version 3 on, a guest that writes while half of that room is taken may idle for 10 s, and not for `client_idle`. Every guest was already told that limit as it registered.
+
+**Test.** `Access.ScriptsThatKeepBeingKilledLeaveRoomForTheNextGuest`, at 40 a second.
+
+**Cost.** Such a guest that is paused for 10 s must register again, and its open writes end as unknown.
+
+**What remains.** 1,000 guests that have all just been heard from look the same whether they run or were killed. If they run, D19 forbids evicting one. If they were killed, it demands that. A bounded table cannot do both.

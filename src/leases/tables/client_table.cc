@@ -87,6 +87,12 @@ bool ClientTable::has_room_for_guest(PrincipalId owner) const {
          guests_.of(owner) < kHoldersReserve;
 }
 
+// A script that is killed says no Goodbye. Every guest was told kCrowdedIdle as it registered.
+bool ClientTable::are_guests_crowded(PrincipalId owner) const {
+  return version_ >= nopaxos::kVersion3 &&
+         (guests_.of(owner) > kHoldersReserve / 2 || guests_.total() > kSharedGuests / 2);
+}
+
 Millis ClientTable::idle_limit(ClientId id) const {
   return std::max(limits_.client_idle, id.value <= past_.last_client ? past_.client_idle : 0ms);
 }
@@ -191,7 +197,9 @@ bool ClientTable::hear_from(const nopaxos::Caller& caller, ClientId id,
 }
 
 void ClientTable::prolong(Client& client, const nopaxos::Caller& caller) {
-  client.deadline = now_ + idle_limit(client.id);
+  const Millis usual = idle_limit(client.id);
+  const bool is_brief = client.guest && are_guests_crowded(client.owner());
+  client.deadline = now_ + (is_brief ? std::min(usual, kCrowdedIdle) : usual);
   client.caller.credential = std::max(client.caller.credential, caller.credential);
 }
 

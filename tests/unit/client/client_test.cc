@@ -203,8 +203,14 @@ TEST(Client, AReleaseThatCouldNotBeSentLandsWhenItCan) {
   };
   for (std::uint64_t i = 1; i <= leases::kHoldersReserve; ++i) {
     execute(leases::RegisterHolder{{i}, release.handle});
-    execute(leases::Write{ada.client.identity() + i, {1}, {}, leases::Resolve{}});  // So it stays.
   }
+  Timer keep_guests(ada.connection.schedule(), [&, first = ada.client.identity()](Instant now) {
+    for (std::uint64_t i = 1; i <= leases::kHoldersReserve; ++i) {
+      execute(leases::Write{first + i, {1}, {}, leases::Resolve{}});
+    }
+    keep_guests.set(now + leases::kCrowdedIdle / 2);
+  });
+  keep_guests.set(world.now);
   auto& cut_off = world.newcomer();
   cut_off.mute = true;
   EXPECT_EQ(world.await(cut_off.write(release)).outcome, Outcome::kUnknown);

@@ -164,6 +164,22 @@ TEST_F(Access, AHandleIsRenewedThoughItsPrincipalIsFarBeyondItsQuotaOfClients) {
   KNOWN_ISSUE(enroll());
 }
 
+TEST_F(Access, ScriptsThatKeepBeingKilledLeaveRoomForTheNextGuest) {
+  finalize();
+  const Limits limits = support::with_long_leases({});
+  service.machine.configure(upgraded_config(first_config(limits), limits));
+  const auto key = add("runners", holder({.clients = 1}));
+  const Handle lease = User(service, key).hold("jobs/1");
+  for (std::size_t killed = 0; killed < 3 * std::size_t{kHoldersReserve}; ++killed) {
+    const nopaxos::Caller script{{++service.last_unique}, key};
+    const Result guest = service.send(RegisterHolder{{}, lease}, script);
+    ASSERT_TRUE(is<Registered>(guest)) << killed;
+    const Write renewal{as<Registered>(guest).client, {1}, {}, Renew{lease}};
+    ASSERT_TRUE(is<Renewed>(service.send(renewal, script)));
+    service.pass(25ms);
+  }
+}
+
 TEST_F(Access, AHandleIsRenewedThoughOtherPrincipalsHaveAllTheGuests) {
   finalize();
   const auto add_holder = [&](const std::string& name) {

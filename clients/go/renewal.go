@@ -50,9 +50,11 @@ func (s *session) tellFollowers(leader *task) {
 }
 
 // onRenewalDue promotes a renewal, but not while an urgent renewal of its lease is out. That one keeps
-// the lease. In an outage, more would only pile up at the frontend.
+// the lease. In an outage, more would only pile up at the frontend. Other upkeep lines up for its share.
 func (s *session) onRenewalDue(t *task) {
-	if s.window.hasUrgentRenewal(t.op.(renew).Lease) {
+	if op, renews := t.op.(renew); !renews {
+		t.urgentAt, s.share.waiting = never, append(s.share.waiting, t)
+	} else if s.window.hasUrgentRenewal(op.Lease) {
 		t.urgentAt = s.now.Add(maxDeferral)
 	} else if t.urgentAt = never; t.stage == stageFollowing {
 		t.urgent = true

@@ -9,10 +9,10 @@
 **A fix that was undone.** The last tries follow the time that is left. With 1/16, 1/32 and 1/64 of the TTL to go until a doubt that somebody awaits, a searching connection sends its urgent calls to its likeliest frontends. The search keeps its own pace.
 Renewing earlier by a whole backoff was rejected: at a TTL of 1 s it would more than double the renewals of a healthy fleet. Go has no `run`, and is unchanged.
 
-After the worst outage the answer must still come within 1/64 of the TTL, which is 15 ms at 1 s.
+That fix is in a42f4afd. With it, simulated fleets sent 2.3 to 4 times their calls during an outage, which is past the simulator's bound.
 
-**Why it is still open.** That fix is in a42f4afd. With it, simulated fleets sent 2.3 to 4 times their calls during an outage, which is past the simulator's bound. That load is worse than the bug.
+**Fix.** The search gets no further try. Its next one is brought forward to an eightieth of the TTL before a doubt that somebody awaits, and the one after keeps its time.
 
-**Test.** `ShortOutage.OfFortyPercentOfTheTtlCausesNoDoubtWheneverItBegins` is expected to fail.
+**Tests.** `ShortOutage.OfFortyPercentOfTheTtlCausesNoDoubtWheneverItBegins` and `ShortOutage.TriesBeforeDoubtsAddNoDatagramToASearch`.
 
-**Cost.** None while renewals are answered. In an outage, up to five datagrams for each such try, and at most one try in 4 ms for each connection.
+**Cost.** After an early try, the gap to the next is up to two backoffs. After the worst outage the answer must come within an eightieth of the TTL, which is 12 ms at 1 s.

@@ -6,9 +6,13 @@
 
 **Cause.** A gang's polls, an adopter's polls and hand-offs were ordinary writes.
 
-**Fix.** An adopter's polls are urgent, in C++ and Go. **The other two are still open.** 7be7def6 made them urgent too, and that was undone:
-at a rate of 100, an independent test saw renewals take 2.3 s beside 200 waiting gangs, and 1.5 s beside 1,500 hand-offs, where they had taken 0.1 s. They need a bounded share, as waiters' polls have.
+**A fix that was undone.** 7be7def6 made them all urgent. At a rate of 100, an independent test then saw renewals take 2.3 s beside 200 waiting gangs, and 1.5 s beside 1,500 hand-offs, where they had taken 0.1 s.
 
-**Cost.** At that rate, a renewal took up to 0.9 s beside 1,500 adoptions.
+**Fix.** An adopter's polls are urgent. Any other write without which something lapses has a patience: 100 ms for hand-offs, transfers, adoptions and redemptions, and 500 ms for a gang's steps.
+After that it lines up for a share of 16 units of work, within which it is urgent. C++ and Go have the same rule, and the gateway uses that of C++.
+In a first version, 200 gangs then took a whole rate of 100, and a read timed out. So each promotion takes one starved ordinary request along.
 
-**Tests.** `Successors.WhatKeepsATicketIsUrgent`, and Go's test of that name.
+**Cost.** Nothing is sent differently while writes are answered within their patience. Over a rate, a renewal by hand can wait until the share is paid for.
+At a rate of 100, it took up to 0.18 s beside those gangs or hand-offs, and up to 0.9 s beside 1,500 adopters' polls.
+
+**Tests.** `BehindABacklog.*`, `Successors.WhatKeepsATicketIsUrgent`, and Go's `TestAGangAndAHandOffPassABacklog` and `TestWhatKeepsATicketIsUrgent`.

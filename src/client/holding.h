@@ -87,6 +87,8 @@ class Holding final : public std::enable_shared_from_this<Holding>,
   void end(Standing how, Instant now);
   void set_timer(Instant now);
   [[nodiscard]] Instant doubt_at() const { return belief_.until - ttl_ / 4; }
+  // An outage of 40% of the TTL is over by then, and an answer can still come before the doubt.
+  [[nodiscard]] Instant last_try_at() const { return doubt_at() - Duration(ttl_) / 80; }
   void plan_renewal();
 
   Client& client_;

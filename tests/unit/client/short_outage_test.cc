@@ -1,4 +1,3 @@
-#include "support/known_issue.h"
 #include "unit/client/world.h"
 
 namespace tidelock::client {
@@ -21,7 +20,20 @@ TEST(ShortOutage, OfFortyPercentOfTheTtlCausesNoDoubtWheneverItBegins) {
       if (!ada.changes.empty()) ++doubts;
     }
   }
-  KNOWN_ISSUE(doubts == 0);
+  EXPECT_EQ(doubts, 0);
+}
+
+TEST(ShortOutage, TriesBeforeDoubtsAddNoDatagramToASearch) {
+  World world;
+  auto& ada = world.user();
+  ada.auto_renew = true;
+  std::vector<std::shared_ptr<Holding>> leases;
+  for (int i = 0; i < 200; ++i) leases.push_back(ada.hold(std::to_string(i), 1s + i * 70ms));
+  ada.mute = true;
+  world.run_for(1500ms);
+  ada.datagrams = 0;
+  world.run_for(10s);
+  EXPECT_NEAR(ada.datagrams, 10s / nopaxos::kMaxDeferral, 1);
 }
 
 }  // namespace

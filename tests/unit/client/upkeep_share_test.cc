@@ -1,0 +1,101 @@
+// Writes without which a lease, a ticket or a gang's places lapse, behind a backlog.
+#include "client/gang_call.h"
+#include "unit/client/world.h"
+
+namespace tidelock::client {
+namespace {
+
+struct BehindABacklog : ::testing::Test {
+  // At this rate the backlog takes 15 s.
+  void begin_backlog() {
+    world.rate = 200;
+    for (int i = 0; i < 3000; ++i) ada.write(take("other/" + std::to_string(i)));
+    world.run_for(10ms);
+  }
+  void wait_as_gang(const Holding& job, const Bytes& name) {
+    GangRequest request{.lease = job.handle(), .wait = 1min};
+    ASSERT_FALSE(plan_gang({name}, request.plan));
+    const auto at = [this](Instant when, std::function<void(Instant)> step) {
+      timers.emplace_back(ada.connection.schedule(), std::move(step)).set(when);
+    };
+    GangCall::Port port{.write = std::bind_front(&Client::write, &ada.client),
+                        .read = std::bind_front(&Client::read, &ada.client),
+                        .at = at,
+                        .is_unwanted = [] { return false; },
+                        .on_list = [](const GangList&) {},
+                        .on_failure = [](const Reply&) {}};
+    std::make_shared<GangCall>(ada.client, std::move(port))->acquire(request, world.now);
+  }
+  void expect_gang_to_stay_first(const std::function<void()>& delay) {
+    const auto machine = bob.hold("machine", 1min);
+    wait_as_gang(*ada.hold("job", 1min), "machine");
+    world.run_for(200ms);
+    const auto rival = world.user().acquire("machine", 1min, 1min);
+    world.run_for(200ms);
+    delay();
+    world.run_for(8s);
+    machine->release(world.now, {});
+    world.run_for(4s);
+    EXPECT_FALSE(*rival);
+  }
+  Duration longest_renewal(const Holding& lease) {
+    Duration longest{};
+    for (int i = 0; i < 20; ++i, world.run_for(330ms)) {
+      const Instant began = world.now;
+      EXPECT_TRUE(world.await(ada.write(leases::Renew{lease.handle()})).as<leases::Renewed>());
+      longest = std::max(longest, world.now - began);
+    }
+    return longest;
+  }
+
+  World world{Servers::kCurrent};
+  World::User& ada = world.user({.retry_for = 1min});
+  World::User& bob = world.user();
+  std::list<Timer> timers;
+};
+
+TEST_F(BehindABacklog, AGangKeepsItsPlaces) {
+  expect_gang_to_stay_first([&] { begin_backlog(); });
+}
+
+TEST_F(BehindABacklog, OfOtherClientsAGangKeepsItsPlaces) {
+  expect_gang_to_stay_first([&] { world.ordinary_calls_wait = 4s; });
+}
+
+TEST_F(BehindABacklog, ALeaseIsPassedOnBeforeItExpires) {
+  const auto first = ada.hold("first", 1s);
+  const auto second = ada.hold("second", 1s);
+  begin_backlog();
+  const auto hand_off = ada.write(leases::HandOff{first->handle()});
+  const Reply ticket = world.await(ada.write(leases::Transfer{second->handle(), {5}}));
+  ASSERT_TRUE(ticket.as<leases::Transferred>());
+  world.await(hand_off);
+  const auto adoption = ada.write(leases::Adopt{first->handle(), {6}});
+  const leases::Redeem redeem{{ticket.as<leases::Transferred>()->ticket, {5}}, {7}, 1s};
+  EXPECT_TRUE(world.await(ada.write(redeem)).as<leases::Granted>());
+  EXPECT_TRUE(world.await(adoption).as<leases::Adopted>());
+}
+
+TEST_F(BehindABacklog, OfHandOffsARenewalIsPrompt) {
+  const auto kept = ada.hold("kept", 1min);
+  std::vector<std::shared_ptr<Holding>> leases;
+  while (leases.size() < 1500) leases.push_back(ada.hold(std::to_string(leases.size()), 1min));
+  world.rate = 100;
+  for (const auto& lease : leases) lease->hand_off(world.now, {});
+  EXPECT_LT(longest_renewal(*kept), 400ms);
+}
+
+TEST_F(BehindABacklog, OfGangsARenewalIsPromptAndAReadIsAnswered) {
+  const auto kept = ada.hold("kept", 1min);
+  const auto machine = bob.hold("machine", 1min);
+  for (int i = 0; i < 200; ++i) wait_as_gang(*ada.hold(std::to_string(i), 1min), "machine");
+  world.run_for(1s);
+  world.rate = 100;
+  EXPECT_LT(longest_renewal(*kept), 400ms);
+  const auto read = ada.get("kept");
+  world.run_for(5s);
+  EXPECT_TRUE(*read && (*read)->as<leases::Lease>());
+}
+
+}  // namespace
+}  // namespace tidelock::client

@@ -14,3 +14,4 @@ The JDK's own setting for stale names needs Java 21, and would change the whole 
 **What remains.** The JDK lets no library set `Host`. A load balancer that routes by that header would give the key to another service, so the client first tries the address with no key, and never uses one that fails.
 
 **Test.** `KeepingTest.callsGoOnWhileLookupsFailOrHang`.
+`KeepingTest.callsGoOnWhileLookupsFailThoughABalancerRoutesByHost` is expected to fail.

@@ -13,4 +13,7 @@ A plain limit on open renewals would not do: one hung gateway behind a load bala
 
 **Cost.** After an outage, renewals resume up to 250 ms later. A silence of 250 ms costs a busy client its idle connections.
 
-**What remains.** Once answers come, a backlog can still open hundreds of connections. With 400 leases behind an HAProxy with `maxconn 400`, on overloaded cores, leases lapsed after 4.5 s of silence, with or without this fix. That was not traced further.
+**What remains.** Once answers come, a backlog can still open hundreds of connections. With 400 leases behind an HAProxy with `maxconn 400`, on overloaded cores, leases lapsed after 4.5 s of silence, with or without this fix.
+Each answer lets 64 more renewals begin. Those that open a connection beyond the balancer's limit hang, and are repeated up to an eighth of the TTL later.
+With TTLs of 10 s and `maxconn` from 50 to 150, recovery took up to 1 s longer than at 400, and no lease lapsed. `SilenceTest.aBacklogOfRenewalsFitsALoadBalancer` is expected to fail.
+A window of 64 renewals beyond the newest answered one was considered, and not built: at 100 ms an answer it allows 640 a second, and 1,000 leases of 3 s need 1,000.

@@ -2,6 +2,7 @@ package tidelock;
 
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
+import static org.junit.Assume.assumeTrue;
 import static tidelock.ClientTest.KEY;
 import static tidelock.ClientTest.LONG;
 import static tidelock.ClientTest.URL;
@@ -75,6 +76,20 @@ public final class KeepingTest {
     Path hosts = folder.newFile().toPath();
     run("java", "-Djdk.net.hosts.file=" + hosts, "-Dsun.net.inetaddr.ttl=0",
         "-Dsun.net.inetaddr.negative.ttl=0", "tidelock.Nameless", hosts.toString());
+  }
+
+  /** A known issue, expected to fail: see journal/bugs/java-needed-every-lookup.md. */
+  @Test
+  public void callsGoOnWhileLookupsFailThoughABalancerRoutesByHost() throws Exception {
+    Path hosts = folder.newFile().toPath();
+    int status = new ProcessBuilder("java", "-Djdk.net.hosts.file=" + hosts,
+        "-Dsun.net.inetaddr.ttl=0", "tidelock.RoutedByHost", hosts.toString())
+                     .inheritIO()
+                     .start()
+                     .waitFor();
+    assumeTrue(
+        "failed as expected: the renewal needed a lookup", status != RoutedByHost.NOT_RENEWED);
+    assertEquals(0, status);
   }
 
   @Test

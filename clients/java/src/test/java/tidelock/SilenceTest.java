@@ -3,6 +3,7 @@ package tidelock;
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertFalse;
 import static org.junit.Assert.assertTrue;
+import static org.junit.Assume.assumeTrue;
 import static tidelock.ClientTest.KEY;
 import static tidelock.ClientTest.LONG;
 import static tidelock.ClientTest.URL;
@@ -155,6 +156,24 @@ public final class SilenceTest {
     });
     begun.await();
     assertTrue(System.nanoTime() - start >= TimeUnit.SECONDS.toNanos(1));
+  }
+
+  /** A known issue, expected to fail: see journal/bugs/javas-handshakes-piled-up.md. */
+  @Test
+  public void aBacklogOfRenewalsFitsALoadBalancer() throws Exception {
+    wire.mostConnections = 65;
+    wire.answerDelayMs = 200;
+    Transport transport = new Transport(HttpClient.newBuilder(), wire.url().resolve("/v1/"), null);
+    HttpRequest request = HttpRequest.newBuilder(wire.url().resolve("/v1/get?name=x")).build();
+    CountDownLatch answered = new CountDownLatch(400);
+    transport.loop.execute(() -> {
+      for (int i = 0; i < 400; i++) {
+        transport.inTurn(() -> transport.beginRenewal(request).answer.thenRun(answered::countDown));
+      }
+    });
+    while (!answered.await(10, TimeUnit.MILLISECONDS)) {
+      assumeTrue("failed as expected: a renewal went beyond the limit", wire.silent.isEmpty());
+    }
   }
 
   @Test

@@ -18,6 +18,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class Wire implements AutoCloseable {
   final AtomicInteger renewalsToSilence = new AtomicInteger();
   volatile boolean losesTransfers;
+  /** A request whose Host header does not begin with this gets no answer. */
+  volatile String routedHost = "";
+  /** Further connections are silent, as at a full load balancer. */
+  volatile int mostConnections = Integer.MAX_VALUE;
+  volatile long answerDelayMs;
   /** Each of these answers stops one byte short of its end. */
   final AtomicInteger answersToStall = new AtomicInteger();
   /** The connections that are silent, and that the client has not closed. */
@@ -32,6 +37,9 @@ final class Wire implements AutoCloseable {
       while (true) {
         Socket near = listener.accept();
         Socket far = new Socket(gateway.getHost(), gateway.getPort());
+        if (open.size() - silent.size() >= mostConnections) {
+          silent.add(near);
+        }
         open.add(near);
         threads.submit(() -> pump(near, near, far));
         threads.submit(() -> pump(near, far, near));
@@ -57,12 +65,13 @@ final class Wire implements AutoCloseable {
     threads.shutdown();
   }
 
-  private Void pump(Socket near, Socket from, Socket to) throws IOException {
+  private Void pump(Socket near, Socket from, Socket to) throws IOException, InterruptedException {
     try (InputStream in = from.getInputStream(); to) {
       byte[] bytes = new byte[1 << 16];
       for (int size; (size = in.read(bytes)) > 0;) {
         String text = new String(bytes, 0, size, ISO_8859_1);
         if (silent.contains(near) || text.startsWith("POST /v1/transfer") && losesTransfers
+            || text.contains("\nHost: ") && !text.contains("\nHost: " + routedHost)
             || text.startsWith("POST /v1/renew") && spend(renewalsToSilence)) {
           silent.add(near);
           continue;
@@ -70,6 +79,9 @@ final class Wire implements AutoCloseable {
         if (to == near && text.endsWith("}\n") && spend(answersToStall)) {
           silent.add(near);
           size--;
+        }
+        if (to == near && answerDelayMs > 0) {
+          Thread.sleep(answerDelayMs);
         }
         to.getOutputStream().write(bytes, 0, size);
       }

@@ -171,6 +171,27 @@ func (s *session) mayFit(t *task) bool {
 		(place <= maxBatch && t.number-t.acknowledged > maxInFlight)
 }
 
+// Long results pass through the client's reserve a few in each round trip, and meanwhile a renewal behind
+// a whole stream has little room. The results of resolves are short.
+func shouldYieldNumber(refused *task) bool {
+	_, hasHandle := handleUsedBy(refused.op)
+	_, confirms := refused.op.(confirm)
+	return !hasHandle && !confirms && refused.number-refused.acknowledged > maxInFlight
+}
+
+// requeue is for a write whose number has been barred. It is ordinary again, and ahead of all later requests.
+func (s *session) requeue(t *task) {
+	s.withdraw(t, stageWaiting)
+	t.who, t.urgent = nil, false
+	t.moveTo(&s.window.ordinary)
+	next := t.list.Front()
+	for next != t.element && next.Value.(*task).yieldsNumber {
+		next = next.Next()
+	}
+	t.list.MoveBefore(t.element, next)
+	s.setTimer(t)
+}
+
 func (s *session) finishWrite(t *task, r result) {
 	t.who.hasStreamed = t.who.hasStreamed || t.who.last-t.who.acknowledged > maxInFlight
 	s.acknowledge(t.who, t.number)
@@ -187,6 +208,8 @@ func (s *session) finishWrite(t *task, r result) {
 		s.releaseAgain(t, r)
 	case barred && t.tooNew:
 		s.end(t, reply{result: failed{failedInvalid, needsFinalize}})
+	case barred && t.yieldsNumber && !t.resolving:
+		s.requeue(t)
 	case barred:
 		s.end(t, reply{silence: ErrNotExecuted})
 	case t.replied && spends:

@@ -198,7 +198,7 @@ func (s *session) notePace(answered *task) {
 
 // start is for a task that has its place. It is retried for the rest of RetryFor, but at least half of it.
 func (s *session) start(t *task) {
-	t.leftAt = s.now
+	t.leftAt, t.yieldsNumber = s.now, false
 	if earliest := s.now.Add(s.config.RetryFor / 2); t.expiresAt < earliest && !t.releases() {
 		t.expiresAt = earliest
 		s.setTimer(t)
@@ -217,7 +217,7 @@ func (s *session) start(t *task) {
 func (s *session) send(t *task) {
 	body := t.body
 	if t.who != nil {
-		if t.resolving {
+		if t.resolving || t.yieldsNumber {
 			body = resolveBody
 		}
 		t.acknowledged = t.who.acknowledged
@@ -239,6 +239,7 @@ func (s *session) send(t *task) {
 			s.send(t)
 		case failedAs(r, failedTooManyInFlight):
 			s.window.flowsUntil, s.window.pausedUntil = longAgo, s.now.Add(streamsPause)
+			t.yieldsNumber = t.yieldsNumber || shouldYieldNumber(t)
 			s.setStage(t, stageRefused)
 		default:
 			s.notePace(t)

@@ -93,6 +93,37 @@ func TestAStreamEndsEachWriteOnceThoughAnswersAreShuffledAndRoomComesAndGoes(t *
 	equal(t, s.window.taken, 0)
 }
 
+func TestAStreamWithNoRoomForLongResultsSoonGivesItsNumbersBack(t *testing.T) {
+	s := newStreamer(true)
+	s.answer(11_000, released{})
+	runs := map[*task]int{}
+	for len(runs) < 3000 {
+		write := newWrite(acquire{})
+		runs[write] = 0
+		s.submit(write)
+	}
+	s.answer(1000, released{})
+	for round := 0; s.unfinished.Load() > 0; round++ {
+		out, room := s.window.outIn(stageSent), 4
+		equal(t, len(out) > 0 && (round < 50 || s.identity.last-s.identity.acknowledged <= maxInFlight), true)
+		for _, write := range out {
+			var answer result = failed{Reason: failedTooManyInFlight}
+			if write.yieldsNumber {
+				answer = notExecuted{}
+			} else if room > 0 && write.number-write.acknowledged <= maxInFlight {
+				answer, room = released{}, room-1
+				runs[write]++
+			}
+			s.dispatcher.remove(write.call).onAnswer(answer)
+		}
+		s.letOut()
+		s.resumeRefused()
+	}
+	for write, count := range runs {
+		equal(t, []any{count, write.reply.result}, []any{1, released{}})
+	}
+}
+
 func TestAStreamThatWasMadeUrgentStillLeavesNumbersForARenewal(t *testing.T) {
 	s := newStreamer(true)
 	s.answer(3000, released{})

@@ -41,6 +41,7 @@ type task struct {
 	firstSent    Instant // No copy left before this.
 	tokenFloor   Token   // The session's highestToken at firstSent.
 	resolving    bool
+	yieldsNumber bool // It is being resolved, or has been, in order to wait for another.
 	tooNew       bool // The cluster's version has refused a copy of it.
 
 	won     result // Set once it is unclaimed.

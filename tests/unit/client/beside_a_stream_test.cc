@@ -24,6 +24,7 @@ struct BesideAStream {
     const auto on_reply = [this](const Reply& reply) {
       ++ended;
       granted += reply.as<leases::Granted>() != nullptr ? 1 : 0;
+      busy += reply.as<leases::Busy>() != nullptr ? 1 : 0;
       if (!stopped) write_next();
     };
     if (only_reads) return ada.client.read(leases::Get{name}, world.now, on_reply);
@@ -58,6 +59,7 @@ struct BesideAStream {
   std::size_t begun = 0;
   std::size_t ended = 0;
   std::size_t granted = 0;
+  std::size_t busy = 0;
 };
 
 TEST(BesideAStream, ARenewalAndATurnDoNotWaitForRoomForItsResults) {
@@ -79,7 +81,11 @@ TEST(BesideAStream, HundredsOfRenewalsDoNotWaitForRoomForItsResults) {
   stream.run_out_of_room_for_long_answers();
   Duration longest{};
   for (int i = 0; i < 400; ++i) longest = std::max(longest, stream.time_to_renew());
-  KNOWN_ISSUE(longest < 500ms);
+  EXPECT_LT(longest, 500ms);
+  stream.stopped = true;
+  stream.world.service.set_limits({});
+  stream.world.run_until([&] { return stream.ended == stream.begun; });
+  EXPECT_EQ(stream.busy, stream.begun);
 }
 
 TEST(BesideAStream, ThatWasMadeUrgentARenewalStillGetsANumber) {

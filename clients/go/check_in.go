@@ -21,7 +21,9 @@ func (d *dispatcher) planCheckIn(unaskedRoute bool, now Instant) {
 // checkIn sends a preamble without calls if one is due, and says when the next will be. A lap ends at the
 // first answer. Frontends of release 0.3 give none.
 func (d *dispatcher) checkIn(now Instant) Instant {
-	if len(d.calls) > 0 || len(d.frontends.route) == 0 {
+	// Answers bring no route just after a failover, so a connection may have been offered none yet.
+	awaitsRoute := d.checkInAt != 0 && d.frontends.digest == 0 && len(d.frontends.order) > 0
+	if len(d.calls) > 0 || (len(d.frontends.route) == 0 && !awaitsRoute) {
 		return never
 	}
 	if all := d.frontends.order; now >= d.checkInAt {

@@ -22,6 +22,10 @@ func TestAQuietClientChecksInAfterAFarewellAndThenRegularly(t *testing.T) {
 		return sentTo
 	}
 
+	equal(t, after(time.Minute), []uint16{})
+	hear(1, nil) // With no route.
+	equal(t, after(10*time.Second), []uint16{1})
+
 	hear(1, encode[toClient](route{7, at(1), []endpoint{at(2), at(3), at(4)}}))
 	equal(t, after(time.Second), []uint16{2})
 	equal(t, after(time.Second), []uint16{3})

@@ -15,12 +15,16 @@ Pushing at every change of the route was rejected, since each failover would the
 
 A first version failed about one run in twenty under load. It sent no route while the list of frontends in service was empty, as it is just after a failover. A farewell now uses the last list that was not.
 
-**What remains.** A client that is paused or cut off throughout the replacement of every frontend that it knows cannot be told. Neither can a quiet one if its frontend crashes and all others are replaced within 10 s. A client of 0.3.0 never checks in, so it gains one farewell for each call.
+**What remains.** A client that is paused or cut off throughout the replacement of every frontend that it knows cannot be told (`replaced_frontends.py paused`). Neither can a quiet one if its frontend crashes and all others are replaced within 10 s. A client of 0.3.0 never checks in, so it gains one farewell for each call.
 
 **Test.** `replaced_frontends.py`, and `TestAQuietClientChecksInAfterAFarewellAndThenRegularly` in Go.
 
 **Cost.** An idle client exchanges two datagrams in 10 s, and an idle Go client now reads its clock every 100 ms, as one with a lease does. A frontend keeps 8 more bytes for each connection, and takes at least 80 ms to stop. It still stops after 2 s, however large its table.
 
-**Still open: a replacement soon after a crash.** `replaced_frontends.py restarted` passed 20 of 20 runs, and then failed in a full run of the tests on a busy machine. The quiet client had had 12 s to check in.
-It failed again in 2 of 16 runs beside a build, and in none of 164 with a packet trace. In one traced run a sequencer that the client had reached sent no farewell.
-So its controller may have killed it for a stall, which would be the crash within 10 s that is described above. That is not shown, and the case is expected to fail.
+## A client that had been offered no route
+
+`replaced_frontends.py restarted` failed now and then, and never under a packet trace. We guessed that a controller had killed a sequencer, which was wrong.
+With six runs on three cores, 25 of 60 failed. In the two whose logs were read, the client had made its only calls within 0.3 s of the first session's start.
+
+Answers bring no route while the list of frontends in service is empty, as it is just then. And a client checked in only once it followed a route. So the restarted sequencers never heard of it.
+Now a client checks in unless it has declined a route, in C++ and in Go. None of 48 such runs then failed. `Retrying.AQuietClientChecksIn…` shows it.

@@ -1,6 +1,6 @@
 """M1: every frontend that quiet clients know is replaced, twice over, and they carry on.
 
-usage: replaced_frontends.py sequencers|proxies|restarted|gateways
+usage: replaced_frontends.py sequencers|proxies|restarted|paused|gateways
 """
 import http.client
 
@@ -59,6 +59,18 @@ if CASE == "cut-off-gateway":
     gateway.send_signal(signal.SIGCONT)
     served = within(20, lambda: ask_gateway(7481, "/v1/get?name=x"))
     verdict(served, f"the key that was in use is {'served' if served else 'not served'}")
+
+if CASE == "paused":
+    holder = cluster.spawn("acquire", "printer", "--hold", "--ttl", "10m", "--config", first_file, log="holder")
+    need(within(30, lambda: tidelock.Client(first_file).get("printer").holders), "no grant")
+    holder.send_signal(signal.SIGSTOP)
+    cut(need(re.findall(rf":(\d+) .*pid={holder.pid},", shell("ss -Huanp")), "the holder has no port"))  # As its machine would be.
+    replace(2)
+    heal()
+    holder.send_signal(signal.SIGCONT)
+    holder.send_signal(signal.SIGTERM)
+    released = bool(within(5, lambda: not tidelock.Client(cluster.config).get("printer").holders))
+    verdict(released, f"the holder's release reached the cluster: {released}")
 
 quiet = tidelock.Client(first_file)
 if ROLE == "proxy":

@@ -151,6 +151,15 @@ TEST_F(Retrying, AClientThatHasMovedAsksForItsRouteAgainAfterAWhile) {
   EXPECT_NE(sent.back().preamble.route.value, 7);
 }
 
+// Otherwise a frontend that restarts never hears of it, and cannot tell it of new ones.
+TEST_F(Retrying, AQuietClientChecksInThoughItsAnswersBroughtNoRoute) {
+  connection.on_welcome();
+  exchange(1ms);
+  sent.clear();
+  run_for(11s);
+  EXPECT_FALSE(sent.empty());
+}
+
 TEST_F(Retrying, AClientBehindATranslatedAddressKeepsToItsConfiguredFrontends) {
   exchange(1ms, 1ms, wire::encode<nopaxos::ToClient>(nopaxos::Route{{7}, at(91), {at(92)}}));
   EXPECT_EQ(frontend(), at(1));

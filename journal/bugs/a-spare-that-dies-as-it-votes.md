@@ -14,7 +14,7 @@ Swapping both in one entry was rejected as unsafe: with voters A, B and D, and t
 Waiting for the spare before the promotion was too: a dead spare would have left two voters for good, which no configuration file can list.
 
 **Cost.** A group of three has two voters for two failure timeouts (100 ms). If one of those fails just then, the group waits for that one, and the dead replica's return no longer helps. If its disk is lost, only `accept-loss` does.
-While the dead replica stays dead, that was so before. At cluster version 2 the bug remains, since a leader of 0.3.0 would not finish such a replacement.
+While the dead replica stays dead, that was so before. At cluster version 2 the bug remains, since a leader of 0.3.0 would not finish such a replacement. `Resizing.AtVersion2ASpareThatDies…` shows that.
 
 **Test.** `spares.py dies-as-it-votes`, `Resizing.ASpareThatDies…`, and the simulator's trial `replacing`. `spec/members.pml` now lets a group shrink to two voters, of which one disk may still forget.
 

@@ -35,6 +35,8 @@ A laggard that had finished such a snapshot still waited up to 5 s for the donor
 A snapshot that is being published cannot be given up, and before `upgrade finalize` there are no echoes. Any failover also costs the part that was written.
 An adoption that used the buffered stamps, and checked them by the view's digest, would end all three. It was not tried.
 
+Both earlier stories are back. With 550 leases, 30 of 30 seeds now end in time. The first story, `NeededDisk.ADeadDonorsSnapshotWithALongHistory…`, is expected to fail.
+
 ## A candidate with a full journal
 
 Seed 9400154 of "random lasting faults" had no service for all the 40 s that the trial waits. A replica whose writes took 8.6 s stood for election 1,400 entries behind, and its journal filled while it adopted them.

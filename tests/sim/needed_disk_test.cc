@@ -1,6 +1,7 @@
 // Outages in which every sound majority needs a slow disk, or a faulty one needs a slower disk.
 #include "sim/story.h"
 #include "sim/workload.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -16,6 +17,13 @@ bool large_call_ends_in_time(Cluster& cluster) {
   const TrueTime deadline = cluster.world().now() + kProgressBound;
   while (!call->ended() && cluster.world().now() < deadline) cluster.run_for(10ms);
   return call->ended();
+}
+
+bool large_call_ends_soon(Cluster& cluster) {
+  for (int calls = 0; calls < 6; ++calls) {
+    if (large_call_ends_in_time(cluster)) return true;
+  }
+  return false;
 }
 
 // The log is trimmed so often that a replica which falls behind soon needs a snapshot.
@@ -144,7 +152,8 @@ struct DeadDonor {
     return plan;
   }
 
-  DeadDonor(std::uint64_t seed, std::size_t leases) : cluster(plan_for(seed, leases)) {
+  DeadDonor(std::uint64_t seed, std::size_t leases) : DeadDonor(plan_for(seed, leases)) {}
+  explicit DeadDonor(const Plan& plan) : cluster(plan) {
     cluster.run_for(500ms);
     slow.slow_disk(260ms);
     cluster.follower(0).crash();
@@ -175,6 +184,26 @@ TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
   }
 }
 
+TEST(NeededDisk, ADeadDonorsSnapshotThatIsOnlyJustWrittenInTimeDelaysNoCall) {
+  for (std::uint64_t seed = 1; seed <= kDiskSeeds; ++seed) {
+    DeadDonor story(seed, 550);
+    EXPECT_TRUE(large_call_ends_in_time(story.cluster)) << seed;
+    EXPECT_EQ(story.slow.status().events[Event::kSnapshotFetched], 1) << seed;
+  }
+}
+
+// The snapshot includes the workload's history, and takes about as long as a session lasts.
+TEST(NeededDisk, ADeadDonorsSnapshotWithALongHistoryDelaysNoCall) {
+  std::uint64_t late = 0;
+  for (std::uint64_t seed = 1; seed <= 10 * kDiskSeeds && late == 0; ++seed) {
+    DeadDonor story(with_short_log(seed, 250));
+    if (large_call_ends_in_time(story.cluster)) continue;
+    ++late;
+    ASSERT_TRUE(large_call_ends_soon(story.cluster)) << "it is a delay, and no standstill";
+  }
+  KNOWN_ISSUE(late == 0);
+}
+
 // Sixty seeds in one process would take 11 minutes under the sanitizers.
 struct SixtySeeds : testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(NeededDisk, SixtySeeds, testing::Range<std::uint64_t>(1, 61, kDiskSeeds));
@@ -191,6 +220,48 @@ TEST_P(SixtySeeds, AFailoverAsADeadDonorsSnapshotEndsCostsOnlyOneMore) {
                        [&] { return story.slow.status().events[Event::kSnapshotFetched] > 0; });
     EXPECT_TRUE(large_call_ends_in_time(cluster)) << seed;
   }
+}
+
+TEST(NeededDisk, CallsEndInTimeThoughTheSequencersOnlyMajorityHasAVerySlowDisk) {
+  for (std::uint64_t seed = 1; seed <= kDiskSeeds; ++seed) {
+    Cluster cluster({.seed = seed, .settings = {.sequencer_hosts = 2}});
+    ReplicaHost& slow = cluster.follower(3);
+    ReplicaHost& other = cluster.follower(2);
+    SequencerHost& better = cluster.standby();
+    better.crash();
+    slow.slow_disk(2400ms);
+    cluster.trap(from(other) && (to(slow) || to(cluster.sequencer())));
+    cluster.follower(0).pause();
+    cluster.await(cluster.add_client({.retry_for = 1h}).acquire("printer"));
+    better.start();
+    cluster.run_for(1s);
+    EXPECT_TRUE(large_call_ends_in_time(cluster)) << seed;
+  }
+}
+
+// The only majority without the leader needs a slow disk that is still catching up.
+bool late_beside_a_very_slow_leader(std::size_t leases) {
+  for (std::uint64_t seed = 1; seed <= kDiskSeeds; ++seed) {
+    Cluster cluster(DeadDonor::plan_for(seed, leases));
+    const Workload workload(cluster);
+    cluster.run_for(500ms);
+    ReplicaHost& slow = cluster.follower(3);
+    slow.slow_disk(260ms);
+    cluster.follower(0).crash();
+    fall_behind(cluster, slow, 8s);
+    cluster.run_for(1500ms);
+    cluster.leader().slow_disk(8600ms);
+    if (!large_call_ends_in_time(cluster)) return true;
+  }
+  return false;
+}
+
+TEST(NeededDisk, AVerySlowLeaderIsReplacedInTimeBesideALaggardWithAShortSnapshot) {
+  EXPECT_FALSE(late_beside_a_very_slow_leader(400));
+}
+
+TEST(NeededDisk, AVerySlowLeaderIsReplacedInTimeThoughALaggardHasALongSnapshot) {
+  KNOWN_ISSUE(!late_beside_a_very_slow_leader(1200));
 }
 
 // Only the leader can give the laggard its view's log, so to wait for the laggard is in vain.

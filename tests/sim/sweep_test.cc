@@ -64,30 +64,6 @@ TEST(Sweep, ServiceGoesOnThroughRandomLastingFaults) {
   }
 }
 
-// Expected to fail. Any change can move a seed's timing, so a pass does not show that it is mended.
-TEST(Sweep, CallsEndInTimeThoughTheLeaderIsFaultyAndANeededDiskIsSlow) {
-  std::string slow;
-  for (const std::uint64_t seed : {9'400'154, 9'400'336, 61'001'196}) {
-    const Sweep result = sweep(seed, 1, 1, 1, std::string(kMatrixTrial));
-    if (result.violations.empty()) continue;
-    ASSERT_THAT(result.violations.at(seed), testing::HasSubstr("a call was slow"));
-    slow += fmt::format(" {}", seed);
-  }
-  if (!slow.empty()) GTEST_SKIP() << "failed as expected, a known issue: seeds" << slow;
-}
-
-// Likewise.
-TEST(Sweep, CallsEndInTimeThoughTheSequencersLinksAreFaultyOrASnapshotHangs) {
-  std::string slow;
-  for (const std::uint64_t seed : {940'001'288, 940'003'630, 940'004'567}) {
-    const Sweep result = sweep(seed, 1, 1, 1, std::string(kMatrixTrial));
-    if (result.violations.empty()) continue;
-    ASSERT_THAT(result.violations.at(seed), testing::HasSubstr("a call was slow"));
-    slow += fmt::format(" {}", seed);
-  }
-  if (!slow.empty()) GTEST_SKIP() << "failed as expected, a known issue: seeds" << slow;
-}
-
 TEST(Sweep, ASeedReplaysExactly) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     const Outcome first = run(Plan::draw(seed));

@@ -145,7 +145,7 @@ TEST_F(DifferingFiles, AFirstStartUnderWrongLimitsKeepsTheMarkerOfThePreviousRel
   ASSERT_TRUE(storage::PosixDisk(previous).marker());
   config.limits.max_leases = 99;
   ASSERT_FALSE(storage::PosixDisk(disk_options(config, 0)).marker());
-  KNOWN_ISSUE(storage::PosixDisk(right).marker().has_value());
+  EXPECT_TRUE(storage::PosixDisk(right).marker().has_value());
 }
 
 }  // namespace

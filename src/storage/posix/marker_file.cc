@@ -65,10 +65,25 @@ net::Descriptor open_trusted(const std::filesystem::path& path) {
   return file;
 }
 
+// Whether nothing but the boot's name was ever written to it.
+bool is_blank(const net::Descriptor& file) {
+  std::array<std::uint64_t, 32> words{};
+  return ::pread(file.get(), words.data(), sizeof words, sizeof(std::uint64_t)) >= 0 &&
+         words == decltype(words){};
+}
+
 // The release of cluster version 1 names the marker after the limits too. One file has both names,
 // so that a replica stays verified when it is upgraded or goes back.
 void share_with_version_1(const std::filesystem::path& path, const std::filesystem::path& older) {
-  if (path == older || ::access(path.c_str(), F_OK) == 0) return;
+  if (path == older) return;
+  if (::access(path.c_str(), F_OK) == 0) {
+    // A start under wrong limits has linked a blank file, which must not hide the real one.
+    std::error_code unknown;
+    if (!exists(older, unknown) || equivalent(path, older, unknown)) return;
+    const net::Descriptor ours = open_trusted(path);
+    if (::flock(ours.get(), LOCK_EX | LOCK_NB) != 0 || !is_blank(ours)) return;
+    net::require(::unlink(path.c_str()), "unlink it");
+  }
   open_trusted(older);
   if (::link(older.c_str(), path.c_str()) != 0 && errno != EEXIST) {
     throw Error("cannot link it: {}", net::last_error());

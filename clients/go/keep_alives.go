@@ -16,6 +16,10 @@ type keepAlives struct {
 	probe     uint64  // The call that asks whether it has them now, or zero.
 	accepted  bool    // The latest answer was no refusal.
 	stopped   bool
+
+	joinsFew      bool // A large keep-alive has gone unanswered.
+	joinsFewUntil Instant
+	lastDelay     time.Duration
 }
 
 type pool struct {
@@ -26,6 +30,20 @@ type pool struct {
 // A frontend of release 0.2 would charge a keep-alive as much as the costliest request.
 func (k *keepAlives) available() bool {
 	return k.refusedAt == never && k.session.identity != nil && k.session.dispatcher.heardMembers
+}
+
+func (k *keepAlives) mostJoins() int {
+	if k.joinsFew && k.session.now < k.joinsFewUntil {
+		return fewJoins
+	}
+	return maxJoins
+}
+
+// Where answers are that slow, size was not the cause, and few joins would take too many rounds.
+func (k *keepAlives) noteDelay(untilAnswered time.Duration) {
+	if k.lastDelay = least(untilAnswered, 2*time.Second); k.lastDelay >= largeCallIsLostAfter/4 {
+		k.joinsFew = false
+	}
 }
 
 // take gives out the lowest free seat, unless the client is being closed.

@@ -132,11 +132,13 @@ void Group::send(Instant now) {
       const Slot& slot = slots_[seat];
       if (slot.occupant == nullptr || slot.alone || slot.named) continue;
       const bool rides = slot.due <= next || (slot.fresh && joins_early);
-      if (due_only ? slot.due <= now : rides) name(static_cast<Seat>(seat), request);
+      if (due_only ? slot.due <= now : rides) name(static_cast<Seat>(seat), request, now);
     }
   }
   sent_at_ = now;
   if (!request.places.empty()) give_up_at_ = now + kPlacesAskAnewAfter;
+  is_large_ = request.joins.size() > KeepAlives::kFewJoins;
+  if (is_large_) give_up_at_ = now + all_.patience_with_large();
   call_ = client_.connection().call(
       request, now, [this](leases::Result&& result, Instant at) { on_answer(result, at); },
       nopaxos::Priority::kUrgent);
@@ -161,11 +163,11 @@ Instant Group::next_keep_alive(Instant now) const {
 }
 
 // Without its join, a seat's bit could renew whoever sat there before.
-void Group::name(Seat seat, leases::KeepAlive& request) {
+void Group::name(Seat seat, leases::KeepAlive& request, Instant now) {
   Slot& slot = slots_[seat];
   const leases::Handle handle = slot.occupant->handle();
   if (!slot.joined) {
-    if (request.joins.size() == leases::kMaxJoins) return;
+    if (request.joins.size() == all_.most_joins(now)) return;
     request.joins.push_back({seat, handle});
   }
   leases::add_seat(slot.is_place() ? request.places : request.leases, seat);
@@ -189,6 +191,7 @@ const leases::KeptAlive* Group::checked(const leases::Result& result) const {
 void Group::on_answer(const leases::Result& result, Instant now) {
   for (const Named& each : named_) prefetch_occupant(each.seat);
   all_.note_answer(result, now);
+  all_.note_delay(now - sent_at_);
   const leases::KeptAlive* answer = checked(result);
   if (answer != nullptr) {
     const bool yields = client_.connection().is_over_rate(now);
@@ -244,6 +247,7 @@ void Group::on_answer(const leases::Result& result, Instant now) {
 // Those that it named are still due, and a later keep-alive bars its copies.
 void Group::give_up_call(Instant now) {
   if (is_out()) waited_in_vain_ = std::min(now, give_up_at_) - sent_at_;
+  if (is_out() && is_large_ && now >= give_up_at_) all_.note_large_loss(now);
   client_.connection().cancel(std::exchange(call_, {}));
   give_up_at_ = kNever;
   for (Slot& slot : slots_) slot.named = false;

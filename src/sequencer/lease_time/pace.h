@@ -51,6 +51,7 @@ class Pace {
   }
   // Whether the frontends that clients depend on are silent, or are late with urgent calls.
   [[nodiscard]] bool renewals_unserved() const { return renewals_unserved_; }
+  [[nodiscard]] bool recovers() const { return recovery_.goes_on() || frontends_may_be_new_; }
   // What frontends wait for that has been lost more than once.
   [[nodiscard]] LostCalls::Report lost_calls() const { return lost_calls_; }
   // Frontends pass this on to the next sequencer, so that a failover does not restart the wait.
@@ -69,11 +70,15 @@ class Pace {
     bool leaving = false;  // By its last heartbeat.
     bool left = false;     // Its clients have gone to the other proxies.
     LostCalls::Report loses = LostCalls::Report::kNothing;
+    Duration served_for{};  // Since it started, and at most SecondExtension::kYouth.
+
+    [[nodiscard]] bool in_service() const { return !silent && (serves || late); }
   };
 
   void start(Instant now);
   void end_wait_by(Instant end, bool is_fresh);
   void note_return(bool was_up, Instant now);
+  void recover_with_new_frontends();
   void sum_up_lost_calls();
   void judge_goodbyes();
   [[nodiscard]] std::size_t dead_addresses() const;  // That a searching client may try in vain.
@@ -96,7 +101,9 @@ class Pace {
   Instant no_detour_until_ = Instant::min();
   std::optional<Duration> awaits_proxies_for_;
   LostCalls::Report lost_calls_ = LostCalls::Report::kNothing;
+  std::size_t needed_proxies_ = 0;  // That some clients may depend on.
   bool most_proxies_are_silent_ = false;
+  bool frontends_may_be_new_ = false;  // From their return, until half of them are in service.
   bool is_new_cluster_ = false;
   bool renewals_unserved_ = false;
   bool hears_majority_ = true;

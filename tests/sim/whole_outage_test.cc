@@ -110,6 +110,7 @@ TEST(WholeOutage, ALateRenewalKeepsItsLeaseThoughASequencerStartsLateAndTakesOve
 TEST(WholeOutage, OfTheFrontendsDelaysAHandoverOnlyByItsLength) {
   Cluster cluster;
   const Handover handover(cluster, 10s);
+  cluster.run_for(1s);
   const TrueTime began = cluster.world().now();
   for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
   cluster.run_for(2s);

@@ -18,6 +18,9 @@ Then unproven replicas judged the view's start too. But a leader sets the witnes
 **The cost.** No format changes. `trust-disks` must now reach every replica, and the command already sent it to all.
 At version 1, a recovery that needs unproven disks now also needs each replica that is not verified to hear a quorum, and not only the candidate.
 
-**What is left.** A pre-vote does not show that a disk is from a second `init`, or has been replaced, so such a disk counts as what it takes itself for. So does one that was emptied after its last pre-vote that was heard.
+**A disk from a second `init`** takes itself for unproven, but its pre-vote shows that it has no log. Beside any saved write it now counts as lost.
+At version 1, so does a disk from the first `init` that has never logged anything. If f such disks keep a group waiting after a power cut, empty them and run `trust-disks`.
 
-**The test** is `tests/faults/two_lost_beside_an_old_release.py`, with four replicas upgraded, with one rebooted one, with one verified one, and with one empty one. `DEAF=1` breaks the link. With `INIT=1` it is expected to fail.
+**What is left.** A pre-vote of 0.2.0 has no generation, so a replaced disk sends the same one as a disk that is merely behind. The first must not count (D26), and the second must (D24). It counts as what it takes itself for. So does one that was emptied after its last pre-vote that was heard.
+
+**The test** is `tests/faults/two_lost_beside_an_old_release.py`, with four replicas upgraded, with one rebooted one, with one verified one, and with one empty one. `DEAF=1` breaks the link. `INIT=1` makes a disk again. With `REPLACED=1` it is expected to fail.

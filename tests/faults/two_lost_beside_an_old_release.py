@@ -1,7 +1,8 @@
 """D26: after a power cut, two empty disks wait for `trust-disks`, though some replicas still run release 0.2.0.
 
 The arguments name the replicas that run this code. With DEAF=1, those cannot hear the empty replica 3.
-With INIT=1, a second `init` makes the disk of replica 3. With MARKER=1, replica 2 keeps its marker.
+With INIT=1, a second `init` makes the disk of replica 3. With REPLACED=1, that disk is a copy from before it was rebuilt.
+With MARKER=1, replica 2 keeps its marker.
 """
 import lab
 from lab import *
@@ -13,6 +14,11 @@ upgraded = range(5) if CONTROL else [*map(int, sys.argv[1:])]
 lab.BINARY = Cluster.program = OLD
 cluster = Cluster()
 lease = json.loads(cluster.must("acquire", "printer", "--ttl", "10m", "--timeout", "15s", "--json"))
+if os.environ.get("REPLACED"):
+    kill_all()
+    shell(f"cp -a {cluster.disks[3]} {FOLDER}/replaced && find {cluster.disks[3]} -mindepth 1 -delete")
+    cluster.start(cluster.servers)
+    cluster.must("wait-healthy")
 ports = [cluster.ports(*replica) for replica in cluster.replicas]
 kill_all()
 if os.environ.get("MARKER"):
@@ -25,6 +31,8 @@ if os.environ.get("INIT"):
     for note in cluster.config.parent.glob("*.disks*"):
         note.unlink()
     cluster.must("init", "--replica", "3")
+if os.environ.get("REPLACED"):
+    shell(f"cp -a {FOLDER}/replaced/. {cluster.disks[3]}")
 if os.environ.get("DEAF"):
     drop(ports[3], set().union(*(ports[index] for index in upgraded)))
 for server in cluster.servers:

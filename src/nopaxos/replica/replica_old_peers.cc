@@ -12,7 +12,10 @@ bool Replica::may_have_old_peers() const { return config().version == kVersion1 
 // An ordinary election needs only verified disks, so the others can wait to be sure.
 bool Replica::withholds_promise() const {
   return may_have_old_peers() && announced_trust() != Trust::kVerified &&
-         !pre_vote_.has_heard_a_quorum(announced_trust());
+         !pre_vote_.has_heard_a_quorum({.incarnation = context_.incarnation,
+                                        .trust = announced_trust(),
+                                        .birth = birth(),
+                                        .saved = ledger_.sync_point()});
 }
 
 // The view's roster has the unproven disks that it counted. Its witnesses are the verified ones,

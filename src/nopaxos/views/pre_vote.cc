@@ -84,13 +84,19 @@ void PreVote::forget_trust() {
 }
 
 // A peer falls silent while it answers a candidate, so its last word counts, however old.
-bool PreVote::has_heard_a_quorum(Trust own) const {
+bool PreVote::has_heard_a_quorum(const Suspicion& own) const {
   const Membership& group = context_.newest_group();
+  Slot saved = own.saved;
+  for (const Heard& heard : heard_) saved = std::max(saved, heard.suspicion.saved);
   TrustCount tally;
-  const auto count = [&](ReplicaIndex place, Trust trust, Incarnation process) {
-    if (group.voters[place]) tally.add(trust, context_.trusted_disk(place).incarnation == process);
+  const auto count = [&](ReplicaIndex place, const Suspicion& word) {
+    if (!group.voters[place]) return;
+    // Beside saved writes, a disk with no log may be from a second `init`, whatever it believes.
+    const bool is_blank = word.birth == Digest{} && saved != Slot{};
+    tally.add(is_blank ? Trust::kLost : word.trust,
+              context_.trusted_disk(place).incarnation == word.incarnation);
   };
-  count(context_.self, own, context_.incarnation);
+  count(context_.self, own);
   context_.for_each_peer([&](ReplicaIndex peer) {
     const Heard& heard = heard_[peer];
     // A replaced machine speaks for its old place too, and must not drown out its successor.
@@ -101,7 +107,7 @@ bool PreVote::has_heard_a_quorum(Trust own) const {
     const Suspicion& word = heard.takes_turns
                                 ? std::ranges::max(heard.suspicion, heard.displaced, {}, worth)
                                 : heard.suspicion;
-    count(peer, heard.since_last_view ? word.trust : Trust::kLost, word.incarnation);
+    count(peer, heard.since_last_view ? word : Suspicion{.trust = Trust::kLost});
   });
   return tally.is_quorum(group);
 }

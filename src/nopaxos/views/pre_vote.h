@@ -23,9 +23,8 @@ class PreVote {
   // This replica has installed a view, which may have verified any disk.
   void forget_trust();
 
-  // Whether those that have been heard are a quorum, even if all the others are lost. `own` is this
-  // replica's trust.
-  [[nodiscard]] bool has_heard_a_quorum(Trust own) const;
+  // Whether those that have been heard are a quorum, even if all the others are lost.
+  [[nodiscard]] bool has_heard_a_quorum(const Suspicion& own) const;
 
   [[nodiscard]] std::vector<ReplicaIndex> absent() const;
   [[nodiscard]] Slot saved_by_two() const;  // The second sync point of peers that could lead.

@@ -89,3 +89,9 @@ What was tried against each:
 - **`shorten-wait`.** A high-water TTL on a majority is lost with that majority. On every disk, it would refuse a longer lease while one replica is down, and a backup would still lack it. The default is the sure wait, and only the operator's live order cuts it.
 - **A new cluster. A stricter default exists:** without `--first`, grant nothing until `shorten-wait`. Every scripted first start would then hang, the one on Kubernetes too if it leaves that command out, and a false word would do the same harm. It was not built.
   An `init` that writes the configuration makes a cluster on 127.0.0.1 with a new id, just as `up` does, so it needs no flag either.
+
+## A fifth attempt
+
+- **Bytes that are overwritten under running replicas** now have a test that is expected to fail, `Disks.BytesThatAreOverwritten…`. To exit when a file's time changes would make it worse: the state in memory is then the only sound copy, and the next snapshot would have saved it.
+  A scrub that takes a snapshot on damage would narrow the window, but not close it. It was not built.
+- **`shorten-wait`, `--record-is-gone` and `confirm-principal`** are each the operator's live order already, and the default without the order is the safe one. A further flag would be one more word that can be false.

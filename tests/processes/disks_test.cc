@@ -3,6 +3,8 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <sstream>
+#include <thread>
 
 #include "net/clock.h"
 #include "net/udp_socket.h"
@@ -10,6 +12,7 @@
 #include "processes/running.h"
 #include "seal/key_file.h"
 #include "server/home.h"
+#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -61,6 +64,34 @@ class Disks : public Running {
       auto lease = client->acquire("scanner", {.value = std::string(250, 'v')}).wait();
       ASSERT_TRUE(lease && lease->release().wait());
     }
+  }
+
+  // Until the first `count` replicas know that all which any of them has logged by now is saved.
+  ClusterStatus await_saved_on(std::uint8_t count) {
+    nopaxos::Slot end;
+    const auto all_know = [&](const ClusterStatus& status) {
+      return std::all_of(status.replicas.begin(), status.replicas.begin() + count,
+                         [&](auto& it) { return it && it->status.standing.sync_point >= end; });
+    };
+    const ClusterStatus now = cluster->await(all_know, 60s);
+    for (const auto& report : now.replicas) end = report ? std::max(end, report->status.end) : end;
+    return cluster->await(all_know, 60s);
+  }
+  void damage_printers_entry(std::uint8_t replica) {
+    ASSERT_TRUE(eventually([&] {
+      bool found = false;
+      for (const auto& entry : fs::directory_iterator(config.replicas[replica].data)) {
+        if (!entry.path().filename().string().starts_with("journal-")) continue;
+        std::fstream journal(entry.path());
+        std::ostringstream bytes;
+        bytes << journal.rdbuf();
+        const std::size_t at = bytes.view().find("printer");
+        if (at == std::string_view::npos) continue;
+        journal.seekp(static_cast<std::streamoff>(at)) << "damaged";
+        found = true;
+      }
+      return found;
+    }));
   }
 
   Handle printer;
@@ -117,6 +148,44 @@ TEST_F(Disks, ALogThatHasLeftMemoryServesALaggardAndARestart) {
   start_replicas();
   EXPECT_TRUE(all_execute_without_a_snapshot());
   EXPECT_TRUE(printer_is_held());
+}
+
+TEST_F(Disks, DamageToALogThatHasLeftMemoryStopsNoReplicaAndTheLaggardGetsASnapshot) {
+  config.layout.resident_log_bytes = 0;
+  start();
+  cluster->kill(replica_member(4));
+  hold_printer();
+  write_several_segments();
+  const ClusterStatus before = await_saved_on(4);
+  for (std::uint8_t replica = 0; replica < 4; ++replica) damage_printers_entry(replica);
+  // A sequencer could send that stamp again. Its controller restarts it.
+  for (const std::uint8_t sequencer : {0, 1}) cluster->kill(sequencer_member(sequencer));
+  ASSERT_TRUE(printer_is_held());
+
+  cluster->start(replica_member(4));
+  const ClusterStatus after = await_health();
+  for (std::uint8_t replica = 0; replica < 4; ++replica) {
+    EXPECT_EQ(after.replicas[replica]->process.pid, before.replicas[replica]->process.pid);
+  }
+  EXPECT_GT(after.replicas[4]->status.trimmed, nopaxos::Slot{});
+  EXPECT_TRUE(printer_is_held());
+}
+
+// Nothing reads those bytes until the restart, and by then the sound state in memory is gone.
+TEST_F(Disks, BytesThatAreOverwrittenUnderEveryRunningReplicaLoseNoLease) {
+  start();
+  hold_printer();
+  write_several_segments();
+  std::this_thread::sleep_for(2s);  // The latest pages are read back.
+  await_saved_on(5);
+  for (std::uint8_t replica = 0; replica < 5; ++replica) damage_printers_entry(replica);
+  std::this_thread::sleep_for(2s);
+  stop_replicas();
+  start_replicas();
+  const auto is_lost = [](const auto& report) {
+    return !report || report->status.standing.trust == nopaxos::Trust::kLost;
+  };
+  KNOWN_ISSUE(!std::ranges::all_of(cluster->status().replicas, is_lost));
 }
 
 // The copies even find their originals' markers, which they must neither use nor spoil.

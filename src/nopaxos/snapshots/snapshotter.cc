@@ -74,6 +74,8 @@ bool Snapshotter::is_due() const {
   if (!executor_.can_begin_snapshot() || slot <= ledger_.snapshot_slot()) return false;
   if (hurried_) return true;
   const Log& log = ledger_.log();
+  // The state in memory is sound, so a snapshot of it stands in for damaged entries.
+  if (log.last_damaged() > ledger_.snapshot_slot() && log.last_damaged() <= slot) return true;
   // An upgrade is finished once no replica needs anything that the earlier version wrote.
   if (log.holds_version_1_state() && !ledger_.sheds_version_1() &&
       log.config_at(slot).version > kVersion1) {

@@ -20,15 +20,16 @@ const LoggedEntry* Log::find(Slot slot) const {
   return entries_[lead(slot, trimmed()) - 1].logged.get();
 }
 
-const Entry* Log::recall(Slot slot) const {
+const Entry* Log::recall(Slot slot, Reader reader) const {
   if (slot <= trimmed() || slot > end()) return nullptr;
   if (const LoggedEntry* logged = find(slot)) return &logged->entry;
   const auto [stored, damaged] = archive_->find(slot);
-  if (damaged) {
+  if (damaged && reader == Reader::kExecutor) {
     throw Error(
         "slot {} of the journal is damaged; restart this replica to repair it from its peers",
         slot.value);
   }
+  if (damaged) last_damaged_ = std::max(last_damaged_, slot);
   if (stored == nullptr) return nullptr;
   check(holds(stored->prefix.mark), "the journal gives back the log's own entry");
   return &stored->entry;

@@ -35,8 +35,12 @@ class Log {
 
   [[nodiscard]] const LoggedEntry* find(Slot slot) const;  // Null too if it has been evicted.
   // Like find(), but it reads an evicted entry back, and gives null until that has come. The entry
-  // lasts until the next call. Throws Error if the journal is damaged there.
-  [[nodiscard]] const Entry* recall(Slot slot) const;
+  // lasts until the next call. If the journal is damaged there, a peer gets null, since a snapshot
+  // will serve it too. The executor cannot go on, so it gets an Error.
+  enum class Reader { kPeer, kExecutor };
+  [[nodiscard]] const Entry* recall(Slot slot, Reader reader = Reader::kPeer) const;
+  // The last slot that recall() has found damaged. A snapshot must replace the log up to there.
+  [[nodiscard]] Slot last_damaged() const { return last_damaged_; }
   [[nodiscard]] const Prefix& prefix(Slot slot) const;  // From trimmed() to end().
   [[nodiscard]] bool holds(Mark mark) const;
   // The memory that the entries after `slot` take, or took before they were evicted.
@@ -74,6 +78,7 @@ class Log {
   std::deque<Slot> noops_;
   std::uint64_t bytes_ = 0;  // Of every entry, trimmed ones included.
   LogArchive* archive_ = nullptr;
+  mutable Slot last_damaged_;
 };
 
 }  // namespace tidelock::nopaxos

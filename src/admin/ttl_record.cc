@@ -110,6 +110,24 @@ void TtlRecord::cover(const Lineage& cluster, leases::Millis ttl) const {
 
 void TtlRecord::erase() const { fs::remove(file_); }
 
+leases::Limits record_first_limits(const config::Config& config) {
+  const leases::Millis at_init(seal::read_keyring(config.cluster_key).max_ttl_ms);
+  leases::Limits limits = config.first_limits;
+  limits.grants_from = limits.max_ttl < at_init ? leases::outlasting(at_init) : leases::Millis{};
+  if (limits.max_ttl <= at_init) return limits;
+
+  const TtlRecord record(config);
+  const Lineage cluster = lineage_of(config);
+  const std::optional recorded = record.longest_ttl(cluster);
+  if (recorded >= limits.max_ttl) return limits;
+  if (recorded && record.is_writable()) {
+    record.cover(cluster, limits.max_ttl);
+  } else {
+    limits.max_ttl = at_init;
+  }
+  return limits;
+}
+
 leases::Millis ttl_to_outlast(leases::Millis seen, const config::Config& config,
                               const Lineage& cluster) {
   return std::max(seen, TtlRecord(config).longest_ttl(cluster).value_or(kWorstTtl));

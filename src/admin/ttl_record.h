@@ -39,6 +39,11 @@ class TtlRecord {
   config::Path file_;
 };
 
+// The limits with which a replica would found its cluster. Its file may have been edited since
+// `init` checked and recorded max_ttl. A higher value counts only if the record is here to take it,
+// and a lower one does not shorten the first wait.
+[[nodiscard]] leases::Limits record_first_limits(const config::Config& config);
+
 // The longest TTL that a recovery waits out, given what its backup, disks and files have `seen`.
 // Without the record, that is the longest that any cluster allows, until `shorten-wait` cuts it.
 [[nodiscard]] leases::Millis ttl_to_outlast(leases::Millis seen, const config::Config& config,

@@ -6,11 +6,13 @@ namespace tidelock::leases {
 namespace {
 
 nopaxos::ClusterConfig config_number_1(Limits limits, bool new_cluster) {
+  const bool waits_longer = new_cluster && limits.grants_from > outlasting(limits.max_ttl);
+  const Millis ceiling = waits_longer ? outlasted_by(limits.grants_from) : limits.max_ttl;
   limits.counts_from = 0;
   limits.grants_from = {};
   return {.version = nopaxos::kLatestVersion,
           .number = {1},
-          .limits = wire::encode(LoggedLimits{limits, limits.max_ttl, new_cluster})};
+          .limits = wire::encode(LoggedLimits{limits, ceiling, new_cluster})};
 }
 
 }  // namespace

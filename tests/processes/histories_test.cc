@@ -258,6 +258,46 @@ TEST_F(Init, NewKeysInTheOldOnesPlaceWaitThoughTheConfigurationIsNewToo) {
   EXPECT_FALSE(grants());
 }
 
+TEST_F(Init, NewKeysWaitOutAMaxTtlThatWasRaisedBeforeTheOldOnesFirstStart) {
+  write_config();
+  ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
+  config.limits.max_ttl = 1h;
+  write_config();
+  power_on();
+  const Lease ada = grant_to_ada();
+  power_off();
+  delete_disks();
+  delete_keys();
+  config.limits.max_ttl = 10min;
+  write_config();
+  EXPECT_THAT(tidelock("init"), Exits(2, "leases of up to 1h"));
+}
+
+TEST_F(Init, ARaiseBeforeTheFirstStartDoesNotCountAwayFromTheRecord) {
+  write_config();
+  ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
+  TtlRecord(config).erase();
+  config.limits.max_ttl = 1h;
+  write_config();
+  power_on();
+  const auto lease = client->acquire("printer", {.ttl = 11min}).wait();
+  ASSERT_FALSE(lease);
+  EXPECT_THAT(lease.failure().message, HasSubstr("600000 ms"));
+}
+
+TEST_F(Init, AMaxTtlThatIsLoweredBeforeTheFirstStartDoesNotShortenTheWait) {
+  write_config();
+  ASSERT_THAT(tidelock("init"), Exits(0, "will grant nothing for its first 10m"));
+  config.limits.max_ttl = 1min;
+  write_config();
+  power_on();
+  ASSERT_FALSE(grants());
+  EXPECT_TRUE(eventually([&] {
+    const ClusterStatus status = cluster->status();
+    return status.serving() && status.replicas[*status.leader()]->grants_in > 5min;
+  }));
+}
+
 TEST_F(Init, MakesNoKeyWhoseMaxTtlItCouldNotRecord) {
   write_config();
   const config::Path obstacle = config.cluster_key.string() + ".max-ttl-ms.new";

@@ -16,4 +16,14 @@ Or the others went on to a view without it, and it was reported as not executed,
 
 To take from the tail only what restricts, such as cordons and revocations, would err on the safer side. But it would still execute a call that was reported as not executed. The operator has accepted the loss of writes, and not that.
 
+**A second search** for a rule that keeps both, on paper:
+
+| idea | why it fails |
+|---|---|
+| Execute the tail only if every remaining disk has it. | Two followers can be cut off with the sequencer, while the other three go on to a view without the write. |
+| Ask a sequencer what was saved. | It would help while one runs, but it forgets in the same power cut. |
+| Confirm such a write only once a majority's sync points on disk cover it. | That would close the usual case, at one more sync. But that majority can be the disks that are lost, and the survivor is then as before. |
+| Confirm it only once every replica's sync point covers it. | One dead replica would block every cordon and revocation (P5b). |
+| Never report such a write as not executed, and execute the tail. | A caller that is told "unknown" reads the state, finds no effect, and goes on. The write still takes effect later, and released clients still resolve their writes. |
+
 **Test.** In `tests/faults`, `recoveries.py last-writes` is expected to fail.

@@ -24,6 +24,7 @@ The first needs close timing: before the fix, 5,419 loads by 24 callers of a rea
 
 One overloaded run of `region-watchers` counted 2.8 million `missed_change`. The bench did not say why a watcher had stopped, and we did not repeat that run.
 It now says so, and counts a gap in the revisions of a watcher of everything as `wrong_change`.
+The workload was [later repeated at its full rate](../scorecard-at-the-end-of-0.3.md), with no missed change, though that run was not overloaded.
 
 We overloaded three replicas with 90,000 acquires a second and their expiries, with `max_changes = 100000`, and killed four servers in turn. Two loops ran `tidelock watch ''`.
 They were shown 1,734,359 changes with no gap, and were told 19 times that their history was gone. That is the likely end of the larger run too:

@@ -24,6 +24,7 @@ No promise is broken: [guarantees.md](../../docs/guarantees.md#what-they-assume)
 **Seen, and harmless.** A renewal may name an unproven twin from its last report, if the leader cannot hear the verified one, which is then unproven until the next renewal.
 The simulator's check "a disk is unverified only by a copy that has run since it last voted by right" does not allow for that. It failed in 11 of those twin seeds, of which two were traced, and in no other seed.
 `Copies.AVoterThatItsTwinsLastReport…` plays that order of events: it only lowers a disk's trust, and the next view mends it. A later 3,500 seeds with twins did not trip the check, so the other nine remain untraced.
+This record has neither their numbers nor the changed plan that drew them, so they cannot be replayed from it. The check fires when a disk has less trust than it deserves, which can make a group wait, but admits no disk.
 
 **Not run:** two twins as live processes at once. In the simulator they take turns, with their datagrams still on the way.
 

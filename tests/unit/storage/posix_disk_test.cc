@@ -15,6 +15,7 @@
 #include "storage/file_header.h"
 #include "storage/posix/marker_file.h"
 #include "storage/segment_pool.h"
+#include "support/known_issue.h"
 #include "unit/storage/machine.h"
 #include "wire/codec.h"
 
@@ -286,15 +287,16 @@ TEST_F(GrowingFile, ThatIsASpareSegmentIsNoException) {
   while (disk->finished(Lane::kPreparation) < idle) std::this_thread::yield();
   const fs::path file = options.directory / "grows";
   const std::uintmax_t size = fs::file_size(file);
-  fs::resize_file(file, size / 2);
-  fs::resize_file(file, size);
+  // What a truncation and the next write leave, in one step, so that no check falls between them.
+  shell(fmt::format("fallocate --punch-hole --offset {0} --length {0} grows", size / 2));
+  bool noticed = false;
   try {
     while (fs::file_size(file) < 64 * kPage) pool.poll(1);
+    ASSERT_EQ(disk->read("grows", 0, 64 * kPage), Bytes(64 * kPage, '\0'));
   } catch (const Error&) {
-    return;  // A periodic check may fall between the two sizes.
+    noticed = true;
   }
-  ASSERT_EQ(disk->read("grows", 0, 64 * kPage), Bytes(64 * kPage, '\0'));
-  GTEST_SKIP() << "failed as expected, a known issue: the hole goes unnoticed";
+  KNOWN_ISSUE(noticed);
 }
 
 TEST_F(Tampering, AnOlderCopyWrittenOverTheJournalFailsTheDisk) {

@@ -24,6 +24,7 @@ type session struct {
 	leaving    map[string]int  // For each name, the tasks that are taking a place out of its line.
 	spending   map[Handle]int  // The adoptions, redemptions and transfers that may yet take effect.
 	unclaimed  unclaimed
+	share      upkeepShare
 
 	registration *registration // Nil unless one has been sent, and has given no identity yet.
 	identity     *identity     // Nil while it has none.
@@ -78,6 +79,9 @@ func (s *session) submit(t *task) {
 	t.session, t.timer.owner, t.expiresAt = s, t, s.now.Add(s.config.RetryFor)
 	if t.releases() {
 		t.expiresAt = t.expiresAt.Add(s.config.ResolveFor)
+	}
+	if patience := patienceOf(t.op); patience != 0 && !t.urgent {
+		t.urgentAt = s.now.Add(patience)
 	}
 	s.count(t, 1)
 	if len(t.body) > maxRequest-longestWriteHeader {
@@ -156,6 +160,7 @@ func (s *session) advance() Instant {
 
 func (s *session) letOut() {
 	w := &s.window
+	s.fillShare()
 	for w.urgent.Len() > 0 && w.taken < maxInFlight+w.widening {
 		s.start(w.letOutUrgent())
 	}
@@ -193,7 +198,7 @@ func (s *session) notePace(answered *task) {
 
 // start is for a task that has its place. It is retried for the rest of RetryFor, but at least half of it.
 func (s *session) start(t *task) {
-	t.leftAt = s.now
+	t.leftAt, t.yieldsNumber = s.now, false
 	if earliest := s.now.Add(s.config.RetryFor / 2); t.expiresAt < earliest && !t.releases() {
 		t.expiresAt = earliest
 		s.setTimer(t)
@@ -212,7 +217,7 @@ func (s *session) start(t *task) {
 func (s *session) send(t *task) {
 	body := t.body
 	if t.who != nil {
-		if t.resolving {
+		if t.resolving || t.yieldsNumber {
 			body = resolveBody
 		}
 		t.acknowledged = t.who.acknowledged
@@ -234,6 +239,7 @@ func (s *session) send(t *task) {
 			s.send(t)
 		case failedAs(r, failedTooManyInFlight):
 			s.window.flowsUntil, s.window.pausedUntil = longAgo, s.now.Add(streamsPause)
+			t.yieldsNumber = t.yieldsNumber || shouldYieldNumber(t)
 			s.setStage(t, stageRefused)
 		default:
 			s.notePace(t)

@@ -23,6 +23,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [commands-in-an-election](commands-in-an-election.md): `handover` and `failover` judged the cluster by one survey.
 - [a-trail-that-began-afresh](a-trail-that-began-afresh.md): after a full disk, the trail lost changes and marked no gap.
 - [a-trail-that-ended-at-a-loss](a-trail-that-ended-at-a-loss.md): `audit` exited when `accept-loss` suspended its key.
+- [a-complete-answer-with-no-holder](a-complete-answer-with-no-holder.md): `audit --at` was complete, but named nobody.
 - [answers-that-the-bench-dropped](answers-that-the-bench-dropped.md): the bench left some answers unchecked, and reported live leases as lost.
 - [a-sigcont-that-overtook-ctrl-z](a-sigcont-that-overtook-ctrl-z.md): Ctrl-Z could leave the script around `run` stopped for ever.
 
@@ -291,7 +292,12 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-lost-change-that-came-back](a-lost-change-that-came-back.md): after `accept-loss`, a returning replica's list made the sequencers exit.
 - [commands-that-trusted-their-file](commands-that-trusted-their-file.md): `move-in`, `revoke`, `cordon` and the monitor failed with an outdated file.
 - [spares-with-old-news](spares-with-old-news.md): a spare missed new addresses and zones, and its note was lost or went stale.
-- [a-spare-that-dies-as-it-votes](a-spare-that-dies-as-it-votes.md): open; a replacement raises the majority for a moment.
+- [a-spare-that-dies-as-it-votes](a-spare-that-dies-as-it-votes.md): a replacement raised the majority for a moment.
+- [a-proxys-index-was-not-reused](a-proxys-index-was-not-reused.md): the log knew a proxy only by its index.
+- [a-repeated-addition-failed](a-repeated-addition-failed.md): only `add-replica` looked for an earlier run's work.
+- [a-slow-disk-delayed-an-exit](a-slow-disk-delayed-an-exit.md): three waits each had their own limit.
+- [spares-that-misjudged-their-place](spares-that-misjudged-their-place.md): a spare took an outdated file's word, and a removed one ran on.
+- [wrong-limits-hid-the-marker](wrong-limits-hid-the-marker.md): a failed first start left a blank marker.
 - [two-lost-beside-an-old-release](two-lost-beside-an-old-release.md): a replica of 0.2.0 resumed a group that needed `trust-disks`.
 - [an-old-watcher-dropped-a-holder](an-old-watcher-dropped-a-holder.md): a change that replaces its own token, in a watcher of 0.2.0.
 - [upgrade-status-between-releases-of-one-version](upgrade-status-between-releases-of-one-version.md): a half-done upgrade was called finalized.
@@ -343,12 +349,13 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [turn-given-back-after-an-outage](turn-given-back-after-an-outage.md): the first waiter went to the back of the line.
 - [threads-starved-each-other](threads-starved-each-other.md): one client's waits for a name had no order.
 - [a-bad-wait-queued](a-bad-wait-queued.md): in Go and Python, a wait with a bad TTL ended as busy.
-- [a-burst-that-kept-being-lost](a-burst-that-kept-being-lost.md): a proxy repeats a datagram that is too large for its link, and other calls are lost with it. Open.
+- [a-burst-that-kept-being-lost](a-burst-that-kept-being-lost.md): a proxy repeats a datagram that is too large for its link, and other calls were lost with it.
 - [a-reserve-full-of-busy-answers](a-reserve-full-of-busy-answers.md): at `--max-results`, a holder's own "busy" answers left no room for its renewals.
 - [an-outage-that-ended-too-early](an-outage-that-ended-too-early.md): after a power cut, lease time ran while holders searched or queued.
 - [a-wrong-mtu-stopped-lease-time](a-wrong-mtu-stopped-lease-time.md): one large call kept every dead holder's lease.
 - [a-mirror-behind-a-still-feed](a-mirror-behind-a-still-feed.md): reads took over only after a second.
 - [false-alarms-of-lease-time](false-alarms-of-lease-time.md): drained proxies, slow syncs, a blinking link and short pauses delayed every handover.
+- [a-flood-with-no-key](a-flood-with-no-key.md): a stranger's datagrams filled a frontend's socket, and slowed lease time.
 - [an-outage-used-up-a-grace](an-outage-used-up-a-grace.md): an old key's grace ran while nobody could use it.
 
 ## Tests

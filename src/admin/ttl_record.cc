@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <fstream>
 #include <set>
+#include <sstream>
 
 #include "base/error.h"
 #include "leases/validation.h"
@@ -23,6 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr leases::Millis kWorstTtl = leases::kWidestLimits.max_ttl;
+constexpr std::size_t kMostRecordBytes = 1 << 20;  // A longer one counts as damaged.
 
 struct Contents {
   leases::Millis ttl{};
@@ -34,11 +36,11 @@ std::string name_of(const seal::KeyId& key, std::uint64_t tokens_above) {
 }
 
 // It covers the machine and the very file, so a copy fails it even if it is put back in that place.
-std::string checksum_of(const Contents& contents, const config::Path& file) {
+std::string checksum_of(const Contents& contents, const config::Path& file,
+                        const net::Descriptor& opened) {
   struct statx found {};
-  net::require(
-      ::statx(AT_FDCWD, file.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME, &found),
-      "examine " + file.string());
+  net::require(::statx(opened.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found),
+               "examine " + file.string());
   std::string machine;
   std::ifstream("/etc/machine-id") >> machine;
   const std::string all = fmt::format(
@@ -50,13 +52,19 @@ std::string checksum_of(const Contents& contents, const config::Path& file) {
 
 // One that is missing, damaged or copied covers no cluster.
 Contents contents_of(const config::Path& file) {
-  std::ifstream in(file);
+  // One descriptor gives both the text and the inode, since another process may replace the file.
+  const int found = ::open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
+  if (found < 0) return {};
+  const net::Descriptor opened(found, "read " + file.string());
+  std::string text(kMostRecordBytes, '\0');
+  text.resize(std::max<ssize_t>(::read(opened.get(), text.data(), text.size()), 0));
+  std::istringstream in(text);
   std::string checksum;
   leases::Millis::rep millis = 0;
   if (!(in >> checksum >> millis)) return {};
   Contents contents{leases::Millis(millis)};
   for (std::string name; in >> name;) contents.clusters.insert(name);
-  return checksum == checksum_of(contents, file) ? contents : Contents{};
+  return checksum == checksum_of(contents, file, opened) ? contents : Contents{};
 }
 
 }  // namespace
@@ -98,7 +106,7 @@ void TtlRecord::cover(const Lineage& cluster, leases::Millis ttl) const {
   fs::remove(draft);
   const net::Descriptor out(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644),
                             action);
-  const std::string text = fmt::format("{} {} {}\n", checksum_of(contents, draft),
+  const std::string text = fmt::format("{} {} {}\n", checksum_of(contents, draft, out),
                                        contents.ttl.count(), fmt::join(contents.clusters, " "));
   if (::write(out.get(), text.data(), text.size()) != std::ssize(text)) {
     throw Error("cannot {}: {}", action, net::last_error());

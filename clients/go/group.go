@@ -30,6 +30,8 @@ type seat struct {
 	named  bool  // The keep-alive that is out names it.
 	joined bool  // An answer has shown that the service has it in this seat.
 	alone  bool  // It sends its own requests, until one succeeds.
+
+	awaitsScout bool
 }
 
 func (s *seat) isPlace() bool { return s.ttl == 0 }
@@ -75,6 +77,7 @@ type group struct {
 	isLarge  bool    // The call has more than fewJoins.
 	giveUpAt Instant // Never, unless the call is large, or names places or someone who has left.
 	named    []*seat
+	scout    *seat // While it is alone, it asks for the whole group why none was kept.
 
 	waitedInVain time.Duration // What the last call was allowed, if it was given up.
 }
@@ -129,6 +132,15 @@ func (g *group) leave(s *seat) {
 		g.giveUpAt = least(g.giveUpAt, g.sentAt.Add(most(g.session.config.RetryFor, 2*g.waitedInVain)))
 		g.wakeBy(g.giveUpAt)
 	}
+	if g.scout == s {
+		g.scout = nil
+		for _, other := range g.seats {
+			if other != nil && other.awaitsScout {
+				other.alone = true
+				other.fallDueAt(g.sentAt)
+			}
+		}
+	}
 	g.unfreshen(s)
 	g.seats[s.number], s.group = nil, nil
 	g.taken--
@@ -155,7 +167,7 @@ func (g *group) setTimer() {
 	}
 	awaitsAnswer := g.call != 0 && available
 	for _, s := range g.seats {
-		if s != nil && (s.alone || !(awaitsAnswer || s.named)) {
+		if s != nil && !s.named && (s.alone || !awaitsAnswer) {
 			at = least(at, s.due)
 		}
 	}
@@ -193,7 +205,7 @@ func (g *group) sendDueAlone(all bool) (othersAreDue bool) {
 
 func (g *group) sendAlone(s *seat) {
 	g.unfreshen(s)
-	s.due, s.joined, s.alone = never, false, true
+	s.due, s.joined, s.alone, s.awaitsScout = never, false, true, false
 	s.occupant.keepAlone()
 }
 
@@ -288,6 +300,11 @@ func (g *group) onAnswer(r result) {
 	// A denial is about the key. Plain renewals would meet it too, and then be a backlog once the client
 	// has its new key.
 	denied := failedAs(r, failedDenied)
+	// So would they if the principal has lost its right to hold. One lease finds out for the others.
+	keptNone := answer != nil && answer.Sum == 0 && g.index%2 == 0 && g.taken > maxJoins
+	if g.scout != nil && !g.scout.alone {
+		g.scout = nil
+	}
 	g.call, g.waitedInVain = 0, 0
 	g.wakeBy(longAgo) // So the timer moves only once more, below.
 	for _, s := range g.named {
@@ -295,12 +312,16 @@ func (g *group) onAnswer(r result) {
 		if s.named = false; kept {
 			longest = most(longest, s.ttl)
 		}
+		s.awaitsScout = s.group != nil && keptNone && g.scout != nil && s.joined && !s.alone
 		if s.group != nil && kept {
 			s.joined = true
 			s.occupant.onKept(g.sentAt, answer)
-		} else if s.group != nil && denied && !s.isPlace() {
+		} else if s.awaitsScout || s.group != nil && denied && !s.isPlace() {
 			s.due = most(s.due, g.sentAt.Add(pauseAfterFailure(s.ttl)))
 		} else if s.group != nil {
+			if keptNone && g.scout == nil {
+				g.scout = s
+			}
 			g.sendAlone(s)
 		}
 	}
@@ -311,7 +332,27 @@ func (g *group) onAnswer(r result) {
 	if answer == nil {
 		g.sendDueAlone(!denied)
 	}
+	if longest > 0 && g.taken < seatsInGroup/2 {
+		g.moveToEarlierGroups()
+	}
 	g.setTimer()
+}
+
+// The service has room for the groups of all leases only if those are half full.
+func (g *group) moveToEarlierGroups() {
+	for _, s := range g.seats {
+		if s == nil || !s.joined || s.alone {
+			continue
+		}
+		earlier, due := g.all.groupWithRoom(0), s.due
+		if earlier == g {
+			return
+		}
+		g.leave(s)
+		s.joined = false
+		earlier.take(s)
+		s.fallDueAt(due)
+	}
 }
 
 // Those that it named are still due, and a later keep-alive bars its copies.

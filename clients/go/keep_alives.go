@@ -55,6 +55,10 @@ func (k *keepAlives) take(s *seat) {
 	if s.isPlace() {
 		parity = 1
 	}
+	k.groupWithRoom(parity).take(s)
+}
+
+func (k *keepAlives) groupWithRoom(parity int) *group {
 	p := &k.pools[parity]
 	for p.firstWithRoom < len(p.groups) && p.groups[p.firstWithRoom].taken == seatsInGroup {
 		p.firstWithRoom++
@@ -62,7 +66,7 @@ func (k *keepAlives) take(s *seat) {
 	if p.firstWithRoom == len(p.groups) {
 		p.groups = append(p.groups, newGroup(k, 2*len(p.groups)+parity))
 	}
-	p.groups[p.firstWithRoom].take(s)
+	return p.groups[p.firstWithRoom]
 }
 
 func (k *keepAlives) noteRoom(index int) {

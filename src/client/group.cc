@@ -53,6 +53,13 @@ void Group::leave(Occupant& occupant) {
   Slot& slot = slots_[occupant.seat_];
   const Duration patience = std::max(client_.settings().retry_for, 2 * waited_in_vain_);
   if (slot.named) wake_by(give_up_at_ = std::min(give_up_at_, sent_at_ + patience));
+  if (slot.is_scout) {
+    for (Slot& other : slots_) {
+      if (!other.awaits_scout) continue;
+      other.alone = true;
+      wake_by(other.due = sent_at_);
+    }
+  }
   unfreshen(slot);
   slot = {};
   occupant.group_ = nullptr;
@@ -75,7 +82,7 @@ void Group::set_timer() {
   wake_at_ = give_up_at_;
   if (fresh_ >= leases::kMaxJoins && !is_out() && all_.available()) wake_at_ = Instant::min();
   for (const Slot& slot : slots_) {
-    if (slot.alone || !(awaits_answer || slot.named)) wake_at_ = std::min(wake_at_, slot.due);
+    if (!slot.named && (slot.alone || !awaits_answer)) wake_at_ = std::min(wake_at_, slot.due);
   }
   timer_.set(wake_at_);
 }
@@ -209,6 +216,10 @@ void Group::on_answer(const leases::Result& result, Instant now) {
   // client has its new key.
   const auto* failed = std::get_if<leases::Failed>(&result);
   const bool denied = failed != nullptr && failed->reason == leases::Failed::Reason::kDenied;
+  // So would they if the principal has lost its right to hold. One lease finds out for the others.
+  const bool kept_none = answer != nullptr && leases::count_seats(answer->kept) == 0 &&
+                         index_ % 2 == 0 && taken_ > leases::kMaxJoins;
+  bool has_scout = kept_none && std::ranges::any_of(slots_, &Slot::is_scout);
   Reply renewed = reply_of(leases::Renewed{});
   leases::Millis longest{};
   call_ = {};
@@ -216,6 +227,7 @@ void Group::on_answer(const leases::Result& result, Instant now) {
   for (Named& each : std::exchange(named_, {})) {
     Slot& slot = slots_[each.seat];
     const bool is_there = std::exchange(slot.named, false);
+    slot.awaits_scout = is_there && has_scout && slot.joined && !slot.alone;
     if (answer != nullptr && leases::has_seat(answer->kept, each.seat)) {
       std::get<leases::Renewed>(*renewed.result).ttl = each.ttl;
       longest = std::max(longest, each.ttl);
@@ -225,11 +237,12 @@ void Group::on_answer(const leases::Result& result, Instant now) {
         slot.occupant->on_kept(renewed, *answer, each.seat);
       }
       if (each.tell) each.tell(renewed);
-    } else if (is_there && denied && !slot.is_place()) {
+    } else if (slot.awaits_scout || (is_there && denied && !slot.is_place())) {
       slot.due = std::max(slot.due, sent_at_ + pause_after_failure(slot.ttl));
       if (each.tell) each.tell(reply_of(result));
     } else if (is_there) {
       send_alone(each.seat, now, std::move(each.tell));
+      slots_[each.seat].is_scout = kept_none && !std::exchange(has_scout, true);
     } else if (each.tell) {
       each.tell(reply_of(leases::gone()));
     }
@@ -241,7 +254,21 @@ void Group::on_answer(const leases::Result& result, Instant now) {
   } else if (identity_ == client_.identity()) {
     client_.note_seen(sent_at_, leases::Renewed{longest}, now);
   }
+  if (longest > 0ms && taken_ < leases::kLeasesPerExtraGroup) move_to_earlier_groups();
   set_timer();
+}
+
+// The service has room for the groups of all leases only if those are half full.
+void Group::move_to_earlier_groups() {
+  for (const Slot& slot : slots_) {
+    if (!slot.joined || slot.alone) continue;
+    Group& earlier = all_.group_with_room(/*for_place=*/false);
+    if (&earlier == this) return;
+    const Slot moved = slot;
+    leave(*moved.occupant);
+    earlier.take(*moved.occupant, moved.ttl);
+    moved.occupant->fall_due_at(moved.due);
+  }
 }
 
 // Those that it named are still due, and a later keep-alive bars its copies.

@@ -23,7 +23,7 @@ class Group {
   void take(Occupant& occupant, leases::Millis ttl);
   void leave(Occupant& occupant);
   void fall_due_at(leases::Seat seat, Instant due);
-  void rejoin(leases::Seat seat) { slots_[seat].alone = false; }
+  void rejoin(leases::Seat seat) { slots_[seat].alone = slots_[seat].is_scout = false; }
   void give_up_call(Instant now);
 
  private:
@@ -31,10 +31,12 @@ class Group {
     Occupant* occupant = nullptr;
     Instant due = kNever;
     leases::Millis ttl{};
-    bool fresh = false;   // No request has been sent for this occupant.
-    bool named = false;   // The keep-alive that is out names this occupant.
-    bool joined = false;  // An answer has shown that the service has this occupant in the seat.
-    bool alone = false;   // It sends its own requests, until one succeeds.
+    bool fresh = false;     // No request has been sent for this occupant.
+    bool named = false;     // The keep-alive that is out names this occupant.
+    bool joined = false;    // An answer has shown that the service has this occupant in the seat.
+    bool alone = false;     // It sends its own requests, until one succeeds.
+    bool is_scout = false;  // It is alone, and asks for the whole group why none was kept.
+    bool awaits_scout = false;
 
     [[nodiscard]] bool is_place() const { return ttl == Occupant::kPlace; }
   };
@@ -55,6 +57,7 @@ class Group {
   void name(leases::Seat seat, leases::KeepAlive& request, Instant now);
   void on_answer(const leases::Result& result, Instant now);
   [[nodiscard]] const leases::KeptAlive* checked(const leases::Result& result) const;
+  void move_to_earlier_groups();
   void send_due_alone(bool all, Instant now);
   void send_alone(leases::Seat seat, Instant now, ReplyHandler tell);
   void unfreshen(Slot& slot) { fresh_ -= std::exchange(slot.fresh, false) ? 1 : 0; }

@@ -95,3 +95,6 @@ What was tried against each:
 - **Bytes that are overwritten under running replicas** now have a test that is expected to fail, `Disks.BytesThatAreOverwritten…`. To exit when a file's time changes would make it worse: the state in memory is then the only sound copy, and the next snapshot would have saved it.
   A scrub that takes a snapshot on damage would narrow the window, but not close it. It was not built.
 - **`shorten-wait`, `--record-is-gone` and `confirm-principal`** are each the operator's live order already, and the default without the order is the safe one. A further flag would be one more word that can be false.
+- **A new cluster.** The stricter default was tried briefly: `wait_out_predecessor` waited a year in a history with no founder, so only `shorten-wait` could end it. That would also cover a second set of disks after a raise of `max_ttl`.
+  Of the `Init` tests, 17 passed, and two failed since their clusters never granted. `Init.NewKeysElsewhere…` was still waiting when the run was stopped, and the rest had not run.
+  It was not kept: every script with a plain `init`, or a founder that starts late, would hang. So a fix exists, and its price is that step in each such script.

@@ -312,6 +312,9 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [records-that-were-stray-or-unread](records-that-were-stray-or-unread.md): a refused raise left a record of the longest TTL, and `init` read none.
 - [a-replaced-machine-that-stopped-elections](a-replaced-machine-that-stopped-elections.md): its pre-vote passed for its successor's.
 - [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` drops the end of the log, and why executing it was undone.
+- [an-edit-before-the-first-start](an-edit-before-the-first-start.md): an edit of `max_ttl` after `init` passed by the record.
+- [a-peer-asked-for-a-damaged-entry](a-peer-asked-for-a-damaged-entry.md): a replica with a sound state exited.
+- [an-offer-before-the-refusal](an-offer-before-the-refusal.md): `accept-loss` could offer its code beside a live server.
 - [a-proxy-that-the-spare-could-not-ask](a-proxy-that-the-spare-could-not-ask.md): a spare never acted after `add-proxy`.
 - [a-restore-that-guessed-a-limit](a-restore-that-guessed-a-limit.md): it undid a `set-limit`; and a stopped backup left its draft.
 - [files-and-the-logged-members](files-and-the-logged-members.md): a spare's zone and address, a running monitor, and the founders' names.

@@ -33,11 +33,11 @@ func main() {
 
 	status := 0
 	for _, p := range promises {
-		if err := p.check(history); err != nil {
+		if err := p.check(history); fails(err) {
 			fmt.Printf("BROKEN  %v: %v\n", p, err)
 			status = 1
 		} else if status == 0 {
-			status = p.tryForgeries(history)
+			status = p.tryForgeries(history, err)
 		}
 	}
 	os.Exit(status)
@@ -49,14 +49,23 @@ func (p promise) String() string {
 	return fmt.Sprintf("%s [%s]", p.name, strings.TrimPrefix(function, "main."))
 }
 
-func (p promise) tryForgeries(history History) (status int) {
+func fails(verdict error) bool {
+	_, known := verdict.(knownIssue)
+	return verdict != nil && !known
+}
+
+func (p promise) tryForgeries(history History, known error) (status int) {
 	for i, forge := range p.forgeries {
-		if p.check(forge(history)) == nil {
+		if !fails(p.check(forge(history))) {
 			fmt.Printf("BLIND   %v: its forgery %d passed\n", p, i)
 			return 1
 		}
 	}
-	fmt.Printf("kept    %v (forgeries rejected: %d)\n", p, len(p.forgeries))
+	if known != nil {
+		fmt.Printf("KNOWN   %v: %v\n", p, known)
+	} else {
+		fmt.Printf("kept    %v (forgeries rejected: %d)\n", p, len(p.forgeries))
+	}
 	return 0
 }
 

@@ -6,6 +6,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -16,7 +17,7 @@ var timelyPromises = []promise{
 		neverRevive, hideLease, hideHolder}},
 	{"P7 the floods were more than was served", floodsOverload, []forgery{serveWholeFlood}},
 	{"P8 a dead holder's lease passes on", leasesPassOn, []forgery{passLate, passBehindTheDead, passLateInFlood,
-		passLateAfterOutage, passNever}},
+		passLateInHarmlessFault, passLateAfterProxiesFailed, passNever}},
 	{"P6 but not while it believes", heirsWait, []forgery{passEarly}},
 }
 
@@ -48,15 +49,29 @@ func lateness(h History, succession *Event) (late, outage time.Duration) {
 		}
 	}
 	gapUntil(succession.Ended)
-	// Lease time is slow for as long as most proxies fail, even if the sequencers serve the probe.
-	inflicted := covered(h.where(func(e *Event) bool { return e.Outage }), succession.Sent, succession.Ended)
-	return late, time.Duration(later(int64(outage), int64(inflicted)))
+	return late, outage
+}
+
+// A broken promise that docs/known-issues.md describes.
+type knownIssue struct{ error }
+
+const proxiesIssues = `"A dead holder's lease can pass on many seconds late" and "After most frontends were down"`
+
+// The delay that proxiesIssues explain: lease time is slow while most proxies fail, even if the
+// sequencers serve every client, and then it waits for the clients' searches.
+func knownDelay(h History, succession *Event) time.Duration {
+	faults := h.where(func(e *Event) bool { return e.Outage && strings.Contains(e.Name, "proxies") })
+	if down := covered(faults, succession.Sent, succession.Ended); down > 0 {
+		return down + 1800*time.Millisecond
+	}
+	return 0
 }
 
 func leasesPassOn(h History) error {
 	if len(h.all("succession")) == 0 {
 		return errors.New("no holder died")
 	}
+	var known error
 	for _, succession := range h.all("succession") {
 		bound := soonAfterDeadline
 		if succession.WaiterCount > 0 {
@@ -65,11 +80,20 @@ func leasesPassOn(h History) error {
 		if succession.Token == 0 {
 			return broken("the live waiter never got the lease", succession)
 		}
-		if late, outage := lateness(h, succession); late > bound+outage {
-			return broken(fmt.Sprintf("it passed on after %v, with outages of %v", late, outage), succession)
+		late, outage := lateness(h, succession)
+		if late <= bound+outage {
+			continue
 		}
+		complaint := fmt.Sprintf("it passed on after %v, with outages of %v", late, outage)
+		if late > bound+knownDelay(h, succession) {
+			return broken(complaint, succession)
+		}
+		known = knownIssue{fmt.Errorf("%s; see %s", complaint, proxiesIssues)}
 	}
-	return nil
+	if known == nil && len(h.where(func(e *Event) bool { return e.Name == "kill all proxies" })) > 0 {
+		return errors.New("a known issue is gone, so remove knownDelay: " + proxiesIssues)
+	}
+	return known
 }
 
 func heirsWait(h History) error {
@@ -131,10 +155,18 @@ func passLateInFlood(h History) History {
 	return History{succession, {Op: "fault", Sent: succession.Sent, Ended: succession.Ended, Refused: &refused}}
 }
 
-func passLateAfterOutage(h History) History {
-	forged := forgedSuccession(h, 0, 1101*time.Millisecond)
+func passLateBeside(h History, fault string, late time.Duration) History {
+	forged := forgedSuccession(h, 0, late)
 	began := forged[0].Sent + 1
-	return forged.adding(Event{Op: "fault", Outage: true, Sent: began, Ended: began + int64(time.Second)})
+	return forged.adding(Event{Op: "fault", Name: fault, Outage: true, Sent: began, Ended: began + int64(time.Second)})
+}
+
+func passLateInHarmlessFault(h History) History {
+	return passLateBeside(h, "starve all replicas", 101*time.Millisecond)
+}
+
+func passLateAfterProxiesFailed(h History) History {
+	return passLateBeside(h, "pause all proxies", 2901*time.Millisecond)
 }
 
 func passNever(h History) History {

@@ -51,7 +51,7 @@ func judgeTrial(h History) (status int) {
 				return
 			}
 		}
-		status |= p.tryForgeries(h)
+		status |= p.tryForgeries(h, nil)
 	}
 	summarizeTrial(h)
 	eras := erasOf(h)

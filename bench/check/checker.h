@@ -62,6 +62,8 @@ struct Findings {
   std::vector<Example> examples;
   std::uint64_t records = 0;
   std::uint64_t live_leases_lost = 0;
+  // Leases that outlasted P8a while most proxies were down or most renewals were slow.
+  std::uint64_t known_late_expiries = 0;
   std::vector<std::vector<Operation>> losses;  // The last operations on some of those leases.
   std::vector<Succession> handovers;
   std::vector<Succession> expiries;

@@ -69,6 +69,42 @@ std::vector<Operation> last_operations(const Story& story, const Tenure& tenure)
   return operations;
 }
 
+// A renewal that was sent after a late sighting cannot excuse it: that renewal is late too, if it
+// succeeded. So one pass, in the order of sending, is enough.
+std::vector<Violation> late_expiries(const Story& story, auto clock) {
+  constexpr Duration kSlack = 1s;
+  struct Deadline {
+    Duration latest{};  // On `clock`.
+    const Operation* set_by = nullptr;
+    bool unbounded = false;
+  };
+  std::vector<Violation> late;
+  std::vector<Deadline> deadlines;
+  deadlines.reserve(story.tenures.size());
+  for (const Tenure& tenure : story.tenures) {
+    deadlines.push_back({clock(tenure.grant->answered) + tenure.grant->ttl, tenure.grant});
+  }
+  for (const Operation* each : story.operations) {
+    const bool renews = each->kind == Kind::kRenew;
+    const bool shows_held = each->outcome == Outcome::kRenewed ||
+                            each->outcome == Outcome::kReleased || each->seen.holders > 0;
+    const Tenure* tenure = renews || shows_held ? story.tenure(each->token) : nullptr;
+    if (!tenure) continue;
+    Deadline& deadline = deadlines[tenure - story.tenures.data()];
+    if (deadline.unbounded) continue;
+    if (shows_held && clock(story.clocks.earliest(each->sent)) > deadline.latest + kSlack) {
+      late.push_back({Breach::kLateExpiry, each, deadline.set_by});
+      deadline.unbounded = true;  // Each lease is reported once.
+    } else if (renews && !each->known()) {
+      deadline.unbounded = true;  // The renewal may take effect at any time.
+    } else if (each->outcome == Outcome::kRenewed) {
+      const Duration latest = clock(each->answered) + each->ttl;
+      if (latest > deadline.latest) deadline = {latest, each};
+    }
+  }
+  return late;
+}
+
 }  // namespace
 
 void check_beliefs(const Story& story, Findings& findings) {
@@ -88,38 +124,12 @@ void check_lifetimes(const Story& story, Findings& findings) {
   check_limits(story, std::mem_fn(&Tenure::held_until), Breach::kDoubleGrant, findings);
 }
 
-// A renewal that was sent after a late sighting cannot excuse it: that renewal is late too, if it
-// succeeded. So one pass, in the order of sending, is enough.
 void check_expiry(const Story& story, const ProgressClock& progress, Findings& findings) {
-  constexpr Duration kSlack = 1s;
-  struct Deadline {
-    Duration latest{};  // On the progress clock.
-    const Operation* set_by = nullptr;
-    bool unbounded = false;
-  };
-  std::vector<Deadline> deadlines;
-  deadlines.reserve(story.tenures.size());
-  for (const Tenure& tenure : story.tenures) {
-    deadlines.push_back({progress.at(tenure.grant->answered) + tenure.grant->ttl, tenure.grant});
-  }
-  for (const Operation* each : story.operations) {
-    const bool renews = each->kind == Kind::kRenew;
-    const bool shows_held = each->outcome == Outcome::kRenewed ||
-                            each->outcome == Outcome::kReleased || each->seen.holders > 0;
-    const Tenure* tenure = renews || shows_held ? story.tenure(each->token) : nullptr;
-    if (!tenure) continue;
-    Deadline& deadline = deadlines[tenure - story.tenures.data()];
-    if (deadline.unbounded) continue;
-    if (shows_held && progress.at(story.clocks.earliest(each->sent)) > deadline.latest + kSlack) {
-      findings.add({Breach::kLateExpiry, each, deadline.set_by});
-      deadline.unbounded = true;  // Each lease is reported once.
-    } else if (renews && !each->known()) {
-      deadline.unbounded = true;  // The renewal may take effect at any time.
-    } else if (each->outcome == Outcome::kRenewed) {
-      const Duration latest = progress.at(each->answered) + each->ttl;
-      if (latest > deadline.latest) deadline = {latest, each};
-    }
-  }
+  const auto late = late_expiries(story, [&](Instant time) { return progress.served_until(time); });
+  if (late.empty()) return;
+  const auto unexplained = late_expiries(story, [&](Instant time) { return progress.at(time); });
+  for (const Violation& violation : unexplained) findings.add(violation);
+  findings.known_late_expiries += late.size() - unexplained.size();
 }
 
 // A lease was lost if it expired before its holder called release, although a renewal had begun in

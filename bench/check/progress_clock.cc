@@ -81,23 +81,30 @@ ProgressClock::ProgressClock(const Archive& archive, const ProxiesDown& proxies_
                  });
   if (served.empty()) return;
   const auto [first, last] = std::ranges::minmax(served);
-  late.erase_from(served, last);
+  absl::flat_hash_set<std::int64_t> renewed = served;
+  late.erase_from(renewed, last);
   first_tick_ = first;
   for (std::int64_t tick = first; tick <= last; ++tick) {
     const Instant time(kTick * tick);
-    const bool runs = served.contains(tick) && !proxies_down(time) && !proxies_down(time - kTail);
-    served_before_.push_back(served_before_.back() + (runs ? 1 : 0));
+    const bool runs = renewed.contains(tick) && !proxies_down(time) && !proxies_down(time - kTail);
+    ran_before_.push_back(ran_before_.back() + (runs ? 1 : 0));
+    served_before_.push_back(served_before_.back() + served.count(tick));
   }
 }
 
 Instant ProgressClock::next_running(Instant time) const {
-  const auto after = std::ranges::upper_bound(served_before_, at(time) / kTick);
-  return std::max(time, Instant(kTick * (first_tick_ + (after - served_before_.begin()) - 1)));
+  const auto after = std::ranges::upper_bound(ran_before_, at(time) / kTick);
+  return std::max(time, Instant(kTick * (first_tick_ + (after - ran_before_.begin()) - 1)));
 }
 
-Duration ProgressClock::at(Instant time) const {
-  const std::int64_t last = std::ssize(served_before_) - 1;
-  return kTick * served_before_[std::clamp<std::int64_t>(tick_of(time) - first_tick_, 0, last)];
+Duration ProgressClock::at(Instant time) const { return kTick * ran_before_[index_of(time)]; }
+
+Duration ProgressClock::served_until(Instant time) const {
+  return kTick * served_before_[index_of(time)];
+}
+
+std::size_t ProgressClock::index_of(Instant time) const {
+  return std::clamp<std::int64_t>(tick_of(time) - first_tick_, 0, std::ssize(ran_before_) - 1);
 }
 
 }  // namespace tidelock::bench

@@ -30,12 +30,18 @@ class ProgressClock {
   ProgressClock(const Archive& archive, const ProxiesDown& proxies_down);
 
   [[nodiscard]] Duration at(Instant time) const;
+  // The reading of a clock that stops only in stalls, which are all that P8a excuses.
+  [[nodiscard]] Duration served_until(Instant time) const;
   // `time` if the clock runs then, or else the end of that stop.
   [[nodiscard]] Instant next_running(Instant time) const;
 
  private:
+  [[nodiscard]] std::size_t index_of(Instant time) const;
+
   std::int64_t first_tick_ = 0;
-  std::vector<std::uint32_t> served_before_{0};  // For each tick from the first, and one more.
+  // Each has a count of ticks for each tick from the first, and one more.
+  std::vector<std::uint32_t> ran_before_{0};
+  std::vector<std::uint32_t> served_before_{0};
 };
 
 }  // namespace tidelock::bench

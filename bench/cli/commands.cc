@@ -20,6 +20,13 @@
 namespace tidelock::cli {
 namespace {
 
+// Text for people. With --json it goes to standard error, so that each line of output is an object.
+template <class... Args>
+void tell(const Options& options, fmt::format_string<Args...> format, Args&&... args) {
+  const std::string text = fmt::format(format, std::forward<Args>(args)...);
+  options.json ? write_warning(text) : write_output(text);
+}
+
 namespace fs = std::filesystem;
 
 // What both commands make of a report.
@@ -44,8 +51,8 @@ struct Outputs {
     }
   }
 
-  [[nodiscard]] Exit deliver(const bench::Report& report, bool json) const {
-    say("{}", report.summary());
+  [[nodiscard]] Exit deliver(const bench::Report& report, const Options& options) const {
+    tell(options, "{}", report.summary());
     if (!timeline.empty()) {
       const std::string csv = report.timeline_csv();
       const bool picture = timeline.extension() == ".svg";
@@ -54,7 +61,7 @@ struct Outputs {
     }
     if (!history.empty())
       write_json_lines(report.recording, report.plan, report.clocks.uncertainty, history);
-    if (json) say("{}\n", report.json());
+    if (options.json) say("{}\n", report.json());
     return report.failures().empty() ? Exit::kDone : Exit::kRefused;
   }
 };
@@ -86,19 +93,20 @@ struct Inputs {
         ->check(CLI::Range(0.0, 9e9));
   }
 
-  [[nodiscard]] bench::Plan plan(bool existing_cluster) const {
+  [[nodiscard]] bench::Plan plan(const Options& options, bool existing_cluster) const {
     const std::string tag = fmt::format("{:06x}/", net::system_entropy() % (1 << 24));
     bench::Plan plan({.workload = read_text(file),
                       .seed = seed.value_or(net::system_entropy() >> 16),
                       .rate_factor = rate_factor,
                       .tag = existing_cluster ? tag : ""},
                      file);
-    say("workload    {}, seed {}\n", plan.workload.name, plan.recipe.seed);
+    tell(options, "workload    {}, seed {}\n", plan.workload.name, plan.recipe.seed);
     if (existing_cluster) {
-      say("cluster     not the bench's own: [cluster], [[zones]], [network], [junk], [flood], "
-          "[[watchers]] and "
-          "faults of "
-          "servers are left to you\n");
+      tell(options,
+           "cluster     not the bench's own: [cluster], [[zones]], [network], [junk], [flood], "
+           "[[watchers]] and "
+           "faults of "
+           "servers are left to you\n");
     }
     return plan;
   }
@@ -136,13 +144,13 @@ struct Bench {
   [[nodiscard]] Exit run(const Options& options) const {
     const bool existing = config->count() > 0;
     outputs.try_paths();
-    bench::Plan plan = inputs.plan(existing);
+    bench::Plan plan = inputs.plan(options, existing);
     plan.workers = workers;
     const bench::Run run =
         existing ? run_on_existing_cluster(plan, options.load_config(), inputs.start())
                  : host(plan);
-    say("setup       {:.1f} s\n", bench::in_seconds(run.setup));
-    return outputs.deliver(bench::Report(plan, run.recording, {}, run.servers), options.json);
+    tell(options, "setup       {:.1f} s\n", bench::in_seconds(run.setup));
+    return outputs.deliver(bench::Report(plan, run.recording, {}, run.servers), options);
   }
 
   [[nodiscard]] bench::Run host(const bench::Plan& plan) const {
@@ -174,19 +182,20 @@ struct BenchMerge {
 
   [[nodiscard]] Exit run(const Options& options) const {
     outputs.try_paths();
-    const bench::Plan plan = inputs.plan(true);
-    const auto announce = [](Instant start) {
-      say("start       the measured time begins at {:.3f}\n",
-          bench::in_seconds(unix_time() + (start - net::now())));
+    const bench::Plan plan = inputs.plan(options, true);
+    const auto announce = [&](Instant start) {
+      tell(options, "start       the measured time begins at {:.3f}\n",
+           bench::in_seconds(unix_time() + (start - net::now())));
     };
     const bench::Merged merged =
         merge_shares(plan, {net::Address::resolve(listen), machines, inputs.start(), announce});
     for (const bench::MachineClock& clock : merged.clocks) {
-      say("clock       {} gained {:.3f} ms, and was measured to within {:.3f} ms\n", clock.machine,
-          bench::in_seconds(clock.drift) * 1e3, bench::in_seconds(clock.error) * 1e3);
+      tell(options, "clock       {} gained {:.3f} ms, and was measured to within {:.3f} ms\n",
+           clock.machine, bench::in_seconds(clock.drift) * 1e3,
+           bench::in_seconds(clock.error) * 1e3);
     }
     return outputs.deliver(bench::Report(plan, merged.recording, {merged.clock_uncertainty}),
-                           options.json);
+                           options);
   }
 };
 
@@ -217,8 +226,10 @@ struct BenchDraw {
     app.add_option("--title", title, "Instead of the file's name");
   }
 
-  [[nodiscard]] Exit run(const Options& /*options*/) const {
-    say("{}", bench::timeline_svg(read_text(file), title.empty() ? file.stem().string() : title));
+  [[nodiscard]] Exit run(const Options& options) const {
+    const std::string svg =
+        bench::timeline_svg(read_text(file), title.empty() ? file.stem().string() : title);
+    options.json ? print(options, Json{{"svg", svg}}) : say("{}", svg);
     return Exit::kDone;
   }
 };

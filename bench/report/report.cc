@@ -83,6 +83,7 @@ void add_findings(const Report& report, Json& out) {
     if (findings.counts[i] > 0) out["violations_by_kind"][kBreachNames[i]] = findings.counts[i];
   }
   out["live_leases_lost"] = findings.live_leases_lost;
+  out["known_late_expiries"] = findings.known_late_expiries;
   out["names_unread"] = report.recording.facts.counts.names_unread;
   const BeliefCounts& beliefs = report.recording.facts.counts.beliefs;
   out["beliefs_lapsed"] = beliefs.lapsed;

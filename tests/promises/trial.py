@@ -1,5 +1,6 @@
 """One trial: a cluster, its clients, some faults, and the history of it all."""
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -14,6 +15,7 @@ from releases import RELEASE_OF_LAYOUT, MixedServers
 from servers import Servers
 
 RECOVERY = 5.5  # After an outage, holders have 5 s to be safe again.
+USUAL_GAP = 0.03  # Of a gap between a probe's answers, what exceeds this is an outage, as in the steady audit.
 
 
 class Trial:
@@ -36,8 +38,10 @@ class Trial:
         self.verdicts[check] = self.verdicts.get(check) or (None if holds else " ".join(otherwise.split()))
         return holds
 
-    def may_break(self, *checks):
-        """A known issue breaks these checks in this trial."""
+    def may_break(self, *checks, issue):
+        """The entry of docs/known-issues.md that has these words must break at least one of these checks."""
+        lab.need(issue in (lab.ROOT / "docs/known-issues.md").read_text(), f"no known issue says: {issue}")
+        print("known issue:", issue)
         print("may break:", *checks, flush=True)
 
     def repeat(self, turn, stop, after=0):
@@ -116,12 +120,39 @@ class Trial:
             file.write_text(f"{lease.token} {since}\n{lease.token} {min(now(), int(lease.safe_until * 1e9))}\n")
         return waited
 
-    def time_a_handover(self):
-        """A holder of a lease of 3 s dies. `steady` holds that to 100 ms; here P8's longest delay of 4 s is allowed."""
-        name = f"duty/{next(NUMBERS)}"
-        lab.need(lab.within(30, lambda: self.servers.cli("acquire", name, "--ttl", "3s").returncode == 0), "no grant")
-        waited = self.take_over(name, 0.1)
-        self.expect("passesOnInTime", waited and waited < 7, f"a dead holder's lease of 3 s lasted {waited} s")
+    def time_a_handover(self, call=0):
+        """P8a: a holder of a lease of 3 s dies. Its waiter may be 100 ms late, plus the outages that its client saw.
+
+        If slow disks make each call take `call` seconds, that is no outage, and the waiter needs two calls.
+        """
+        name, answers, done = f"duty/{next(NUMBERS)}", [], threading.Event()
+
+        def probe():
+            with contextlib.suppress(lab.tidelock.Error):
+                own.renew()
+                answers.append(now())
+            time.sleep(0.005)
+
+        with self.servers.client() as client, self.servers.client() as holder:
+            own = lab.need(lab.within(30, lambda: client.acquire(f"duty/{next(NUMBERS)}", ttl=5)), "no grant")
+            prober, file = self.repeat(probe, done), self.steps("rival", name)
+            lab.need(lab.within(30, lambda: answers), "the probe got no answer")
+            lab.need(lab.within(30, lambda: holder.acquire(name, ttl=3)), "no grant").detach()
+            died = now()
+            lease = lab.within(40, lambda: client.acquire(name, ttl=5, wait=10))
+            passed = now()
+            done.set()
+            prober.join()
+            lab.need(lab.within(30, lambda: own.safe), "the probe lost its lease, which would pass for an outage")
+            if not self.expect("deadHoldersPassOn", lease, f"{name} did not pass on in 40 s"):
+                return
+            time.sleep(0.1)
+            file.write_text(f"{lease.token} {passed}\n{lease.token} {min(now(), int(lease.safe_until * 1e9))}\n")
+        moments = [died, *(at for at in answers if died < at < passed), passed]
+        outage = sum(max(0, (after - before) / 1e9 - USUAL_GAP - call) for before, after in itertools.pairwise(moments))
+        late = (passed - died) / 1e9 - 3
+        print(f"a handover was {late:.3f} s late, with outages of {outage:.3f} s", flush=True)
+        self.expect("passesOnInTime", late <= 0.1 + 2 * call + outage, f"it passed on after {late:.3f} s, with outages of {outage:.3f} s")
 
     def bar(self, what, *words):
         """This command uses a key that is no longer in force. It is tried until the end, and must never succeed."""

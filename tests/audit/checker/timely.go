@@ -26,6 +26,8 @@ const (
 	behindDeadWaiters = 4 * time.Second
 	// The probe asks every 5 ms. Of a gap between its answers, what exceeds this is an outage.
 	usualGap = 30 * time.Millisecond
+	// Slow disks or links make every call take up to this long, which is no outage.
+	slowGap = 500 * time.Millisecond
 )
 
 // How long after the dead holder's deadline its heir had the lease, and how much of that is excused
@@ -38,9 +40,12 @@ func lateness(h History, succession *Event) (late, outage time.Duration) {
 			return late, 0
 		}
 	}
-	last := succession.Sent
+	last, usual := succession.Sent, usualGap
+	if inflicted(h, "slow", succession) > 0 {
+		usual = slowGap
+	}
 	gapUntil := func(at int64) {
-		outage += time.Duration(later(0, at-last-int64(usualGap)))
+		outage += time.Duration(later(0, at-last-int64(usual)))
 		last = at
 	}
 	for _, e := range h {
@@ -57,21 +62,39 @@ type knownIssue struct{ error }
 
 const proxiesIssues = `"A dead holder's lease can pass on many seconds late" and "After most frontends were down"`
 
-// The delay that proxiesIssues explain: lease time is slow while most proxies fail, even if the
-// sequencers serve every client, and then it waits for the clients' searches.
-func knownDelay(h History, succession *Event) time.Duration {
-	faults := h.where(func(e *Event) bool { return e.Outage && strings.Contains(e.Name, "proxies") })
-	if down := covered(faults, succession.Sent, succession.Ended); down > 0 {
-		return down + 1800*time.Millisecond
+// The entries that explain a late handover, by a word of the fault's name. Each explains a delay
+// of up to the fault's length and `more`.
+var knownDelays = []struct {
+	fault, issue string
+	more         time.Duration
+}{
+	{"proxies", proxiesIssues, 1800 * time.Millisecond},
+	{"disks", `"While every sync takes over"`, 0},
+	{"network", `"While every link is slow"`, 0},
+	{"starve", `"In an overload, and in the backlog after an outage"`, 0},
+}
+
+// For how much of the succession the nemesis kept up an outage with that word in its name.
+func inflicted(h History, word string, succession *Event) time.Duration {
+	faults := h.where(func(e *Event) bool { return e.Outage && strings.Contains(e.Name, word) })
+	return covered(faults, succession.Sent, succession.Ended)
+}
+
+// The entry that explains this much delay beyond the promise's bound, or "".
+func issueBehind(h History, succession *Event, delay time.Duration) string {
+	for _, known := range knownDelays {
+		if length := inflicted(h, known.fault, succession); length > 0 && delay <= length+known.more {
+			return known.issue
+		}
 	}
-	return 0
+	return ""
 }
 
 func leasesPassOn(h History) error {
 	if len(h.all("succession")) == 0 {
 		return errors.New("no holder died")
 	}
-	var known error
+	var known []string
 	for _, succession := range h.all("succession") {
 		bound := soonAfterDeadline
 		if succession.WaiterCount > 0 {
@@ -85,15 +108,19 @@ func leasesPassOn(h History) error {
 			continue
 		}
 		complaint := fmt.Sprintf("it passed on after %v, with outages of %v", late, outage)
-		if late > bound+knownDelay(h, succession) {
+		issue := issueBehind(h, succession, late-bound)
+		if issue == "" {
 			return broken(complaint, succession)
 		}
-		known = knownIssue{fmt.Errorf("%s; see %s", complaint, proxiesIssues)}
+		known = append(known, complaint+": see "+issue)
 	}
-	if known == nil && len(h.where(func(e *Event) bool { return e.Name == "kill all proxies" })) > 0 {
-		return errors.New("a known issue is gone, so remove knownDelay: " + proxiesIssues)
+	if known != nil {
+		return knownIssue{errors.New(strings.Join(known, "\n  "))}
 	}
-	return known
+	if len(h.where(func(e *Event) bool { return e.Name == "kill all proxies" })) > 0 {
+		return errors.New("a known issue is gone, so take it out of knownDelays: " + proxiesIssues)
+	}
+	return nil
 }
 
 func heirsWait(h History) error {
@@ -162,7 +189,7 @@ func passLateBeside(h History, fault string, late time.Duration) History {
 }
 
 func passLateInHarmlessFault(h History) History {
-	return passLateBeside(h, "starve all replicas", 101*time.Millisecond)
+	return passLateBeside(h, "pause all replicas", 101*time.Millisecond)
 }
 
 func passLateAfterProxiesFailed(h History) History {

@@ -23,7 +23,7 @@ def admit_one_runner(trial, ports):
 
 
 def clients_cut_off(trial):
-    trial.may_break(*LOST_LEASES)
+    trial.may_break(*LOST_LEASES, issue="cuts them off from all frontends")
     trial.start_clients()
     with trial.fault("no client reaches a frontend", outage=True):
         lab.cut({7500, 7501, 8000, 8001, 8002})
@@ -32,7 +32,7 @@ def clients_cut_off(trial):
 
 def one_visitor(trial):
     servers = trial.servers
-    trial.may_break(*LOST_LEASES)
+    trial.may_break(*LOST_LEASES, issue="They reach only the proxies")
     trial.start_clients()
     with trial.fault("the proxies are paused, and only one client may reach the sequencers", outage=True):
         admit_one_runner(trial, {7500, 7501})
@@ -61,7 +61,7 @@ def runners_on_both_sides(trial):
 
 
 def dead_proxies(trial):
-    trial.may_break("passesOnInTime")
+    trial.may_break("passesOnInTime", issue="after most proxies have died")
     trial.start_clients()
     with trial.fault("two proxies of three are dead", "goesOn", outage=True):
         trial.servers.kill(trial.servers.proxies[:2])
@@ -70,17 +70,17 @@ def dead_proxies(trial):
 
 
 def slow_disks(trial):
-    trial.may_break("passesOnInTime", "deadHoldersPassOn")
+    trial.may_break("passesOnInTime", "deadHoldersPassOn", issue="While every sync takes over")
     trial.start_clients()
     with trial.fault("every sync takes 200 ms", "goesOn", outage=True):
         slow_all_disks(trial, 0.2)
-        trial.time_a_handover()
+        trial.time_a_handover(call=0.4)
         slow_all_disks(trial, 0)
 
 
 def large_holders_crowded(trial):
     """Their host's equal share of the urgent turns is less than their keep-alives need."""
-    trial.may_break("largeHoldersStaySafeInACrowd", "largeHoldersKeepLeases")
+    trial.may_break("largeHoldersStaySafeInACrowd", "largeHoldersKeepLeases", issue="They hold so many")
     with large_holdings(trial, "largeHoldersStaySafeInACrowd") as (count, prefixes):
         slow_all_disks(trial, 0.004)
         flood(trial, 32, urgent=True)

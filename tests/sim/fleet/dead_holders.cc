@@ -33,15 +33,16 @@ void DeadHolders::await(const Bytes& name) {
   wait->on_queued = [this, name, deadline = world_.now() + kTtl] {
     awaited_[name] = std::max(deadline, world_.now());
   };
-  wait->on_end = [this, name](const Call& call) {
+  wait->on_end = [this, name, taken_at = world_.now()](const Call& call) {
     require(call.granted(), "a dead holder's lease reaches its waiter", name);
     const auto due = awaited_.extract(name);
-    if (due) longest_delay_ = std::max(longest_delay_, world_.now() - due.mapped());
+    if (due) handovers_.push_back({taken_at, world_.now(), world_.now() - due.mapped()});
   };
 }
 
 Duration DeadHolders::longest_delay() const {
-  Duration longest = longest_delay_;
+  Duration longest{};
+  for (const Handover& handover : handovers_) longest = std::max(longest, handover.delay);
   for (const auto& [name, deadline] : awaited_)
     longest = std::max(longest, world_.now() - deadline);
   return longest;

@@ -12,6 +12,12 @@ namespace tidelock::sim {
 // late.
 class DeadHolders {
  public:
+  struct Handover {
+    TrueTime taken_at;
+    TrueTime passed_at;
+    Duration delay;
+  };
+
   explicit DeadHolders(Cluster& cluster);
   DeadHolders(const DeadHolders&) = delete;
 
@@ -19,6 +25,7 @@ class DeadHolders {
   [[nodiscard]] bool all_passed_on() const { return awaited_.empty(); }
   // The most by which a grant followed the deadline. One that is still awaited counts until now.
   [[nodiscard]] Duration longest_delay() const;
+  [[nodiscard]] const std::vector<Handover>& handovers() const { return handovers_; }
 
  private:
   void take_next();
@@ -28,7 +35,7 @@ class DeadHolders {
   ClientHost& holder_;
   std::vector<ClientHost*> waiters_;
   std::map<Bytes, TrueTime> awaited_;  // The deadlines of those whose waiter is in line.
-  Duration longest_delay_{};
+  std::vector<Handover> handovers_;
   std::uint64_t names_ = 0;
   bool stopped_ = false;
 };

@@ -197,6 +197,10 @@ FleetReport FleetRun::finish() {
   const Fleet::Beliefs beliefs = fleet_.beliefs();
   const std::uint64_t incomplete = fleet_.failed_calls() + fleet_.open_calls();
   const Duration passing_on = dead_holders_.longest_delay();
+  Duration beyond_outages{};
+  for (const auto& [taken_at, passed_at, delay] : dead_holders_.handovers()) {
+    beyond_outages = std::max(beyond_outages, delay - fleet_.tally().outage(taken_at, passed_at));
+  }
   expect(beliefs.expired == 0, "no running holder's lease expires", beliefs.expired);
   expect(beliefs.lapsed == 0 || allowed_.lapses, "a running holder stays safe", beliefs.lapsed);
   expect(incomplete == 0 || allowed_.timeouts, "every call is completed", incomplete);
@@ -204,14 +208,14 @@ FleetReport FleetRun::finish() {
          allowed_.passing_on);
   const Tally::Ratios worst = check_worst_second(end);
   const std::string views = check_views();
-  return {
-      fmt::format("p50={:.1f}ms p99={:.1f}ms lapsed={} expired={} of={} margin={:.2f}s "
-                  "incomplete={} normal={:.2f}s sent={:.2f} received={:.2f} passed_on={:.2f}s "
-                  "views={}",
-                  calm_p50_ / 1.0ms, calm_p99_ / 1.0ms, beliefs.lapsed, beliefs.expired,
-                  beliefs.watched, seconds(beliefs.least_margin), incomplete,
-                  seconds(slowest_return_), worst.sent, worst.received, seconds(passing_on), views),
-      misses_, timeline(end)};
+  return {fmt::format("p50={:.1f}ms p99={:.1f}ms lapsed={} expired={} of={} margin={:.2f}s "
+                      "incomplete={} normal={:.2f}s sent={:.2f} received={:.2f} passed_on={:.2f}s "
+                      "beyond_outages={:.2f}s views={}",
+                      calm_p50_ / 1.0ms, calm_p99_ / 1.0ms, beliefs.lapsed, beliefs.expired,
+                      beliefs.watched, seconds(beliefs.least_margin), incomplete,
+                      seconds(slowest_return_), worst.sent, worst.received, seconds(passing_on),
+                      seconds(beyond_outages), views),
+          misses_, timeline(end), beyond_outages};
 }
 
 FleetReport run_fleet(Cluster& cluster) {

@@ -18,6 +18,10 @@ struct FleetReport {
   std::string figures;              // One line.
   std::vector<std::string> misses;  // The bounds that it broke.
   std::string timeline;             // A line for each 100 ms.
+  // The most by which a dead holder's lease passed on late, less the outages that clients saw.
+  Duration beyond_outages{};
+
+  [[nodiscard]] bool keeps_p8a() const { return beyond_outages <= 100ms; }
 };
 
 class FleetRun {
@@ -30,7 +34,8 @@ class FleetRun {
     std::uint64_t views = 0;    // A new session begins with a view too.
     // Each runner may send a datagram to this many frontends in vain, on top of its calls.
     std::uint64_t frontends_tried = 0;
-    // From a dead holder's deadline to its waiter's grant. The waiter may have to change frontends.
+    // From a dead holder's deadline to its waiter's grant. This only keeps the known issues from
+    // growing: FleetReport::keeps_p8a() judges the promise.
     Duration passing_on = 1s;
   };
 

@@ -25,6 +25,17 @@ void Tally::on_end(TrueTime offered_at, bool done, Duration excused) {
   intervals_[index(offered_at)].latencies.push_back(timeline_.now() - offered_at - excused);
 }
 
+Duration Tally::outage(TrueTime from, TrueTime to) const {
+  constexpr Duration kShortest = 3 * kInterval;
+  Duration total{};
+  Duration silence{};
+  for (std::size_t i = index(from); i <= index(to); ++i) {
+    silence = intervals_[i].answered > 0 ? Duration{} : silence + kInterval;
+    if (silence >= kShortest) total += silence == kShortest ? kShortest : kInterval;
+  }
+  return total;
+}
+
 Duration Tally::latency(double share, TrueTime from, TrueTime to) const {
   std::vector<Duration> all;
   for (std::size_t i = index(from); i < index(to); ++i) {

@@ -32,6 +32,8 @@ class Tally {
   // Calls that piled up earlier count in the span that answers them.
   [[nodiscard]] double calls(TrueTime from, TrueTime to) const;
   [[nodiscard]] Ratios datagrams_per_call(TrueTime from, TrueTime to) const;
+  // The part of that span in which no call was answered for 30 ms or more.
+  [[nodiscard]] Duration outage(TrueTime from, TrueTime to) const;
   [[nodiscard]] std::uint64_t failed() const { return failed_; }
 
  private:

@@ -1,6 +1,6 @@
 # Debian's own Python, which is the one that has its python3-selenium.
-foreach(subject access audit elections exit_codes files hardening holders mistakes mounts page prometheus proxies
-                run_signals searches status visitors)
+foreach(subject access audit elections exit_codes files hardening holders json mistakes mounts page prometheus
+                proxies ranges room run_signals searches status trail_gaps visitors)
   add_test(NAME operators.${subject} COMMAND ${apart} /usr/bin/python3 -B -m unittest ${subject}_test
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(operators.${subject} PROPERTIES LABELS operators
@@ -10,9 +10,11 @@ endforeach()
 # These need Chromium and Prometheus, which `make test` does not install.
 set_tests_properties(operators.page operators.prometheus PROPERTIES LABELS "operators;dashboards")
 if(TARGET tidelock_python)
-  add_test(NAME operators.scheduling COMMAND ${apart} /usr/bin/python3 -B -m unittest scheduling_test
-           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(operators.scheduling PROPERTIES LABELS operators
-                       PROCESSORS ${cores_for_a_cluster}
-                       ENVIRONMENT TIDELOCK_PROGRAM=$<TARGET_FILE:tidelock>)
+  foreach(subject released_programs scheduling)
+    add_test(NAME operators.${subject} COMMAND ${apart} /usr/bin/python3 -B -m unittest ${subject}_test
+             WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+    set_tests_properties(operators.${subject} PROPERTIES LABELS operators
+                         PROCESSORS ${cores_for_a_cluster}
+                         ENVIRONMENT TIDELOCK_PROGRAM=$<TARGET_FILE:tidelock>)
+  endforeach()
 endif()

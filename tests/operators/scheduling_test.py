@@ -43,9 +43,11 @@ class Job:
 
 
 class Scheduling(Running):
+    examples = ROOT / "examples"
+
     def example(self, script, *words, stdout=None):
         process = self.spawn(
-            ROOT / "examples" / script, *words, program=sys.executable, stdout=stdout
+            self.examples / script, *words, program=sys.executable, stdout=stdout
         )
         self.addCleanup(process.kill)
         return process

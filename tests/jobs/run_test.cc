@@ -169,7 +169,7 @@ TEST_P(Job, DoesNotStartUnderALeaseThatArrivesInDoubt) {
   wire->delay_by(440ms);
   Shell wrapper = run("--ttl 1s --wait 0s --timeout 60s", "echo ran");
   EXPECT_EQ(wrapper.rest(), "");
-  EXPECT_EQ(wrapper.exit_code(), 3);
+  EXPECT_EQ(wrapper.exit_code(), 4);
 }
 
 TEST_P(Job, GoesOnWaitingAfterALeaseThatArrivesInDoubt) {

@@ -1,11 +1,11 @@
 """D45. The path between the standby and the replicas loses datagrams of the full size, as with a wrong MTU. It could not stamp
-a large batch, so `wait-healthy` must not return until the path is mended. usage: standby_large_datagrams.py output|input"""
+a large batch, so `wait-healthy` must not return until the path is mended. usage: standby_large_datagrams.py output|input [patient]"""
 import sys
 
 from lab import CONTROL, shell, verdict
 from machines import SpreadCluster
 
-cluster = SpreadCluster()
+cluster = SpreadCluster('tuning = { failure_timeout = "500ms" }' if "patient" in sys.argv else "")
 nft = " ".join(cluster.machines["sequencer", cluster.standby()].enter) + " nft"
 hook = sys.argv[1]
 shell(f"{nft} 'add table ip path; add chain ip path big {{ type filter hook {hook} priority 0; }}'")

@@ -11,9 +11,9 @@ The list comes from a search of the code for rates and budgets, and from the set
 |---|---|---|---|
 | monitor | searches a second | a rate for each principal | [yes](bugs/searches-took-the-monitor.md) |
 | monitor | threads for searches, and for reports | the fewest first, a quarter at most, and a quarter for the operator; checks need none | [yes](bugs/searches-took-the-monitor.md) |
-| monitor, gateway | requests in progress | `http::Budget`; a sixteenth for the operator or for upkeep | [for dozens of principals](bugs/five-principals-filled-a-gateway.md) |
-| gateway | 32 large bodies a thread | `http::Budget`, for welcomed keys | three keys can fill it, for 5 s at a time |
-| gateway | new keys a second | not divided | no: forged keys can delay a principal's first call |
+| monitor, gateway | requests in progress | `http::Budget`; a sixteenth for the operator or for upkeep | [yes, by eviction](bugs/five-principals-filled-a-gateway.md) |
+| gateway | 32 large bodies a thread | `http::Budget`, for welcomed keys | [yes, by eviction](bugs/five-principals-filled-a-gateway.md) |
+| gateway | new keys a second | `SharedRateLimit`, by host | [not within a host](bugs/five-principals-filled-a-gateway.md) |
 | gateway | clients, and their calls | a pool for each key | yes |
 | any HTTP port | connections with no whole request; TLS handshakes | by host | [not within a host](bugs/monitor-visitors.md) |
 | frontend | welcomes | half in equal shares; a rate for each principal | yes, [also among hosts](bugs/a-flood-of-hellos-from-one-host.md) |

@@ -12,5 +12,14 @@
 
 **Tests.** `test_eight_principals_that_take_all_they_can…`, `Budgets.FiftyGreedy…`.
 
-**Still open.** More keys still fill it, and fewer fill a small budget (`Budgets.AHundredGreedy…`, expected to fail). A gateway does not know how many principals there are, so only eviction can serve any number.
-That was not tried. It would end requests that have been admitted, which no limit does today, and leave their outcome unknown.
+## Fifty still filled it
+
+So did three in the 32 places for large bodies. A gateway does not know how many principals there are, so only eviction can serve any number.
+
+**Fix.** A key that finds no room, and has under a sixteenth of the largest key's places, takes that key's newest. Upkeep is never displaced, and a key that no frontend has accepted displaces nobody.
+Two neighbours got the same rule. The rate of new keys keeps half of its burst for hosts that show few. A full gateway closes any host's unused connection before it cuts off an answer.
+
+**Cost.** The displaced request loses its connection, so a write's outcome is unknown until it is retried with its idempotency key, and a wait without one loses its place.
+Slow readers can now displace other hosts' connections that have been idle for a second. Behind one load balancer, forged keys still share a host with good ones.
+
+**Tests.** `tests/gateway/sharing_test.py`, `Budgets.*`.

@@ -42,7 +42,7 @@ Upstream::~Upstream() {
 // Keys that no frontend has welcomed cost nothing to make, so together they have one share. A good
 // key that finds that share used up still gets its handshake, and its own share when it retries.
 std::shared_ptr<Pool> Upstream::admit(http::Exchange& exchange, http::Work work) {
-  std::shared_ptr<Pool> pool = pool_for(exchange.request().bearer);
+  std::shared_ptr<Pool> pool = pool_for(exchange.request());
   if (work == http::Work::kNew && client_for(*pool, net::now()).load() >= kMaxClientLoad) {
     throw Refusal{kUnavailable, "too many of this key's requests are waiting for the cluster"};
   }
@@ -58,13 +58,14 @@ std::shared_ptr<Pool> Upstream::admit(http::Exchange& exchange, http::Work work)
                 "too many requests are waiting for their keys to be checked; try again"};
 }
 
-std::shared_ptr<Pool> Upstream::pool_for(const std::string& bearer) {
+std::shared_ptr<Pool> Upstream::pool_for(const http::Request& request) {
+  const std::string& bearer = request.bearer;
   if (const auto found = pools_.find(bearer); found != pools_.end()) return found->second;
   if (!bearer.starts_with("tidelock-")) {
     throw Refusal{kUnauthenticated,
                   "send the line in a principal's key file, as \"Authorization: Bearer LINE\""};
   }
-  if (!new_keys_.admit(kNewKeys, net::now())) {
+  if (!new_keys_.admit(kNewKeys, request.peer, net::now())) {
     throw Refusal{kUnavailable, "the gateway is being shown too many new keys; try again"};
   }
   const auto pool = std::make_shared<Pool>();

@@ -11,7 +11,7 @@
 #include <variant>
 
 #include "api/client_socket.h"
-#include "base/rate_limit.h"
+#include "base/shared_rate.h"
 #include "gateway/pooled_client.h"
 #include "gateway/reachability.h"
 #include "gateway/token_floor.h"
@@ -54,7 +54,7 @@ class Upstream {
   client::Timer& at(Instant when, std::function<void(Instant now)> job);
 
  private:
-  [[nodiscard]] std::shared_ptr<Pool> pool_for(const std::string& bearer);
+  [[nodiscard]] std::shared_ptr<Pool> pool_for(const http::Request& request);
   void await_end_of_loss(const std::shared_ptr<Pool>& pool, PooledClient& witness,
                          leases::ClientId identity);
   void receive();
@@ -84,7 +84,7 @@ class Upstream {
   Instant alarm_at_ = kNever;
 
   absl::flat_hash_map<std::string, std::shared_ptr<Pool>> pools_;  // By bearer token.
-  RateLimit new_keys_;
+  SharedRateLimit new_keys_;  // By host, since the keys are unproven.
   std::shared_ptr<http::Party> unchecked_keys_ = std::make_shared<http::Party>();
   std::list<std::optional<client::Timer>> jobs_;
 };

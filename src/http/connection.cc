@@ -18,6 +18,7 @@ namespace beast = boost::beast;
 constexpr std::size_t kReadBytes = 2 << 10;
 constexpr std::size_t kMaxDrainedBytes = 1 << 20;
 constexpr Duration kDrainTime = 1s;
+constexpr Duration kUnusedAfter = 1s;
 
 // It lives for as long as an operation on its transport, or the handler, holds it.
 class Connection final : public Exchange,
@@ -63,8 +64,11 @@ class Connection final : public Exchange,
   }
 
   bool read_large_body(std::shared_ptr<Party> party) override {
-    if (!around_.roster.large_bodies().has_room_for(*party)) return false;
-    large_body_.emplace(around_.roster.large_bodies(), std::move(party));
+    if (!around_.roster.large_bodies().make_room_for(*party)) return false;
+    large_body_.emplace(around_.roster.large_bodies(), std::move(party), [this] {
+      large_body_.reset();
+      around_.roster.displace(*this);
+    });
     reader_->set_max_body_bytes(around_.settings.max_large_body_bytes);
     transport_.allow_tls_bytes(reader_->max_bytes() * 4 / 3);
     allow(around_.settings.io_timeout);
@@ -73,6 +77,8 @@ class Connection final : public Exchange,
   }
 
   bool is_draining() const override { return around_.roster.is_draining(); }
+
+  bool was_displaced() const override { return !is_linked(); }
 
   bool hung_up() override {
     pollfd asked{transport_.socket().native_handle(), POLLRDHUP, 0};
@@ -106,6 +112,10 @@ class Connection final : public Exchange,
   void close() override {
     ErrorCode ignored;
     transport_.socket().close(ignored);
+  }
+
+  bool is_unused() const override {
+    return stage_ == Stage::kIdle && net::now() >= idle_since_ + kUnusedAfter;
   }
 
   void time_out() override {
@@ -230,6 +240,7 @@ class Connection final : public Exchange,
       around_.roster.mark_served(*this);
       if (!keep_alive) return finish();
       stage_ = Stage::kIdle;
+      idle_since_ = net::now();
       allow(around_.settings.idle_timeout);
       begin_request();
     });
@@ -268,6 +279,7 @@ class Connection final : public Exchange,
   beast::flat_buffer unparsed_;
   std::optional<RequestReader> reader_;
   Stage stage_ = Stage::kNew;
+  Instant idle_since_;
   bool too_slow_ = false;
   std::optional<Budget::Place> large_body_;
   std::string peer_;

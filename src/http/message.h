@@ -71,11 +71,14 @@ class Exchange {
   // The values of a repeated header are joined with commas. Call it in handle().
   [[nodiscard]] virtual std::optional<std::string> header(std::string_view name) const = 0;
   // Keeps the connection from being closed for a newcomer while its answer takes time. Fails if
-  // `party` already has its share of the requests in progress.
+  // `party` already has its share of the requests in progress. See Budget::make_room_for() for
+  // the one case in which new work is closed all the same.
   [[nodiscard]] virtual bool reserve(std::shared_ptr<Party> party, Work work) = 0;
   // See Handler::consider_large_body(). Fails if `party` already has its share of large bodies.
   [[nodiscard]] virtual bool read_large_body(std::shared_ptr<Party> party) = 0;
 
+  // Whether the server has closed the connection to make room for another.
+  [[nodiscard]] virtual bool was_displaced() const = 0;
   // Whether the client has closed its side, or its host no longer answers. Asks the kernel. A
   // client that has closed only its sending side looks the same, and may still read a response.
   [[nodiscard]] virtual bool hung_up() = 0;

@@ -1,9 +1,13 @@
 // How the users of one loop share what is scarce.
 #pragma once
 
+#include <boost/intrusive/list.hpp>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <memory>
 #include <utility>
 
@@ -49,13 +53,16 @@ class Party {
 // A party may have seven eighths of the places that the other parties have left. So one alone can
 // use most of a budget, and there is still room for the next. A few parties would fill it that way,
 // so in the last sixteenth a party may have only a sixteenth as many places as are free.
+// Dozens can still fill it, so a party with few places may displace one of the largest party's.
 class Budget {
  public:
-  // Takes one place for as long as it lives. Ask has_room_for() first.
-  class Place {
+  // Takes one place for as long as it lives. Make sure of room first. `displace` must destroy the
+  // place. A place without that function is never displaced.
+  class Place : public boost::intrusive::list_base_hook<> {
    public:
-    Place(Budget& budget, std::shared_ptr<Party> party)
-        : budget_(budget), party_(std::move(party)) {
+    Place(Budget& budget, std::shared_ptr<Party> party, std::function<void()> displace = {})
+        : budget_(budget), party_(std::move(party)), displace_(std::move(displace)) {
+      if (displace_) budget_.displaceable_[party_.get()].push_back(*this);
       --budget_.free_;
       party_->add_place(budget_.room_);
     }
@@ -64,11 +71,18 @@ class Budget {
     ~Place() {
       ++budget_.free_;
       party_->remove_place(budget_.room_);
+      if (!displace_) return;
+      auto& places = budget_.displaceable_.find(party_.get())->second;
+      places.erase(places.iterator_to(*this));
+      if (places.empty()) budget_.displaceable_.erase(party_.get());
     }
 
    private:
+    friend class Budget;
+
     Budget& budget_;
     std::shared_ptr<Party> party_;
+    std::function<void()> displace_;
   };
 
   Budget(Room room, std::size_t places)
@@ -79,6 +93,24 @@ class Budget {
     return free_ > reserve_ ? used < kUsedPerFreePlace * free_ : used * kReserveDivisor < free_;
   }
 
+  // Displaces the newest place of the largest party, if `party` has no room and less than a
+  // sixteenth as many. A party in a group has proved nothing, so it displaces nobody.
+  [[nodiscard]] bool make_room_for(const Party& party) {
+    if (has_room_for(party)) return true;
+    if (party.is_in_group()) return false;
+    std::size_t most = party.share_used(room_) * kReserveDivisor + 1;
+    const Place* victim = nullptr;
+    for (const auto& [other, places] : displaceable_) {
+      if (other->share_used(room_) <= most) continue;
+      most = other->share_used(room_);
+      victim = &places.back();
+    }
+    if (victim == nullptr) return false;
+    const std::function<void()> displace = victim->displace_;  // It outlives the place.
+    displace();
+    return true;
+  }
+
  private:
   static constexpr std::size_t kUsedPerFreePlace = 7;
   static constexpr std::size_t kReserveDivisor = 16;
@@ -86,6 +118,7 @@ class Budget {
   Room room_;
   std::size_t reserve_;
   std::size_t free_;
+  std::map<const Party*, boost::intrusive::list<Place>> displaceable_;  // The oldest first.
 };
 
 }  // namespace tidelock::http

@@ -33,11 +33,14 @@ void Roster::add(Seat& seat) {
 bool Roster::reserve(Seat& seat, std::shared_ptr<Party> party, Work work) {
   if (!seat.is_linked()) return false;
   if (seat.rank_ == Rank::kBusy) return true;
-  Budget& budget =
-      work == Work::kUpkeep && !any_requests_.has_room_for(*party) ? upkeep_only_ : any_requests_;
-  if (!budget.has_room_for(*party)) return false;
+  const bool uses_reserve = work == Work::kUpkeep && !any_requests_.has_room_for(*party) &&
+                            upkeep_only_.has_room_for(*party);
+  Budget& budget = uses_reserve ? upkeep_only_ : any_requests_;
+  if (!budget.make_room_for(*party)) return false;
   move(seat, Rank::kBusy);
-  seat.place_.emplace(budget, std::move(party));
+  std::function<void()> give_way;
+  if (work == Work::kNew) give_way = [this, &seat] { displace(seat); };
+  seat.place_.emplace(budget, std::move(party), std::move(give_way));
   return true;
 }
 
@@ -69,15 +72,28 @@ void Roster::remove(Seat& seat) {
   }
 }
 
+void Roster::displace(Seat& seat) {
+  remove(seat);
+  seat.close();
+}
+
+Roster::Seat* Roster::find_unused() {
+  for (const auto& [size, host] : by_size_) {
+    Seats& served = host->of(Rank::kServed);
+    if (!served.empty() && served.front().is_unused()) return &served.front();
+  }
+  return nullptr;
+}
+
 // The host with the most connections loses one, so a crowd displaces only itself. Behind a load
-// balancer all share a host, so those that have yet to finish a request go first.
+// balancer all share a host, so those that have yet to finish a request go first. No answer is
+// cut off while any host has a connection that it does not use.
 void Roster::displace_one() {
   for (const auto& [size, host] : by_size_) {
     for (const Rank rank : {Rank::kNew, Rank::kServed, Rank::kAnswering}) {
       if (host->of(rank).empty()) continue;
-      Seat& oldest = host->of(rank).front();
-      remove(oldest);
-      return oldest.close();
+      Seat* unused = rank == Rank::kAnswering ? find_unused() : nullptr;
+      return displace(unused != nullptr ? *unused : host->of(rank).front());
     }
   }
 }

@@ -21,7 +21,7 @@ namespace tidelock::http {
 // One loop's connections: which have run out of time, and which to close to admit another.
 class Roster {
  public:
-  // In the order in which they are displaced. A busy connection never is.
+  // In the order in which they are displaced. Only its Budget displaces a busy connection.
   enum class Rank : std::uint8_t { kNew, kServed, kAnswering, kBusy };
 
   class Seat : public boost::intrusive::list_base_hook<> {
@@ -31,6 +31,8 @@ class Roster {
 
     virtual void close() = 0;     // It may not destroy the seat before it returns,
     virtual void time_out() = 0;  // and this may not move or remove it either.
+    // Whether it awaits a request, and has for so long that none is likely to be on its way.
+    [[nodiscard]] virtual bool is_unused() const = 0;
 
     [[nodiscard]] const Bytes& host() const { return host_; }
     void set_deadline(Instant deadline) { deadline_ = deadline; }
@@ -53,6 +55,7 @@ class Roster {
   void mark_answering(Seat& seat) { move(seat, Rank::kAnswering); }
   void mark_served(Seat& seat) { move(seat, Rank::kServed); }
   void remove(Seat& seat);  // Unless it has been displaced.
+  void displace(Seat& seat);
   void time_out(Instant now);
 
   [[nodiscard]] Budget& large_bodies() { return large_bodies_; }
@@ -74,6 +77,7 @@ class Roster {
   void move(Seat& seat, Rank rank);
   void set_rank(Seat& seat, Rank rank);
   void displace_one();
+  [[nodiscard]] Seat* find_unused();
 
   Budget any_requests_;
   Budget upkeep_only_;

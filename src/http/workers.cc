@@ -24,6 +24,7 @@ class Workers::Crew {
   void add(const std::shared_ptr<Party>& party, Job job) {
     auto line = std::ranges::find(lines_, party, &Line::party);
     if (line == lines_.end()) line = lines_.insert(line, {.party = party});
+    std::erase_if(line->waiting, [](const Job& old) { return old.exchange->was_displaced(); });
     line->waiting.push_back(std::move(job));
     start_jobs();
   }

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include <list>
+#include <optional>
 
 #include "http/party.h"
-#include "support/known_issue.h"
 
 namespace tidelock::http {
 namespace {
@@ -13,12 +13,15 @@ struct Budgets : testing::Test {
 
   std::size_t taken_by_a_greedy_party() {
     const auto party = std::make_shared<Party>();
-    while (budget.has_room_for(*party)) places.emplace_back(budget, party);
+    while (budget.make_room_for(*party)) {
+      const auto place = places.emplace(places.end());
+      place->emplace(budget, party, [this, place] { places.erase(place); });
+    }
     return party->share_used(Room::kAnyRequest);
   }
 
   Budget budget{Room::kAnyRequest, kPlaces};
-  std::list<Budget::Place> places;
+  std::list<std::optional<Budget::Place>> places;
 };
 
 TEST_F(Budgets, FiftyGreedyPartiesAllGetRoom) {
@@ -29,7 +32,19 @@ TEST_F(Budgets, FiftyGreedyPartiesAllGetRoom) {
 TEST_F(Budgets, AHundredGreedyPartiesLeaveRoomForTheNext) {
   for (int party = 0; party < 100; ++party) taken_by_a_greedy_party();
   ASSERT_LE(places.size(), kPlaces);
-  KNOWN_ISSUE(taken_by_a_greedy_party() > 0);
+  EXPECT_GT(taken_by_a_greedy_party(), 0U);
+}
+
+TEST_F(Budgets, AsManyPartiesAsPlacesGetOneEach) {
+  for (std::size_t party = 0; party < kPlaces; ++party) ASSERT_GT(taken_by_a_greedy_party(), 0U);
+  EXPECT_EQ(taken_by_a_greedy_party(), 0U);
+  EXPECT_EQ(places.size(), kPlaces);
+}
+
+TEST_F(Budgets, AnUnprovenPartyDisplacesNobody) {
+  for (int party = 0; party < 100; ++party) taken_by_a_greedy_party();
+  EXPECT_FALSE(budget.make_room_for(Party(std::make_shared<Party>())));
+  EXPECT_EQ(places.size(), kPlaces);
 }
 
 }  // namespace

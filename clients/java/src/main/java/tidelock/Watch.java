@@ -19,6 +19,7 @@ public final class Watch implements AutoCloseable {
   private final String prefix;
   private Long after;
   private Stream stream;
+  private String streamKey;
 
   Watch(Gateway gateway, String prefix, Long after) {
     this.gateway = gateway;
@@ -53,7 +54,13 @@ public final class Watch implements AutoCloseable {
   }
 
   private Change nextEvent() throws TidelockException, InterruptedException {
+    // The gateway calls the cluster with a stream's key for as long as that stream is open.
+    String key = gateway.key.text();
+    if (!key.equals(streamKey)) {
+      close();
+    }
     if (stream == null) {
+      streamKey = key;
       String from = after == null ? "" : "&after=" + after;
       stream = new Stream(gateway.get("watch?prefix=" + Gateway.escape(prefix) + from).build());
     }

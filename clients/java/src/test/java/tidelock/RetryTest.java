@@ -11,7 +11,10 @@ import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -71,6 +74,34 @@ public final class RetryTest {
 
   private static Client clientOf(HttpServer server) throws Exception {
     return new Client(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), KEY);
+  }
+
+  @Test
+  public void aWatchResumesUnderAReplacedKey() throws Exception {
+    Path file = Files.createTempFile(KEY.getParent(), "watcher", ".key");
+    Files.writeString(file, "tidelock-principal-key-1:AQE");
+    HttpServer server = serve(body -> "");
+    server.createContext("/v1/watch", exchange -> { // The stream stays open.
+      String asked = exchange.getRequestHeaders().getFirst("Authorization") + " "
+          + exchange.getRequestURI().getQuery();
+      String data = Gateway.JSON.toJson(Map.of("revision", "8", "kind", "granted", "name", asked));
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write(
+          ("event: change\ndata: " + data + "\n\n").repeat(2).getBytes(StandardCharsets.UTF_8));
+      exchange.getResponseBody().flush();
+    });
+    Gateway gateway = new Gateway(URI.create("http://127.0.0.1:" + server.getAddress().getPort()),
+        file, HttpClient.newBuilder(), Duration.ofSeconds(30));
+    try (Watch watch = new Watch(gateway, "a", 7L)) {
+      assertTrue(watch.next().name().endsWith(":AQE prefix=a&after=7"));
+      Files.writeString(file, "tidelock-principal-key-1:AQI");
+      while (!gateway.key.text().endsWith(":AQI")) {
+        Thread.sleep(10);
+      }
+      assertTrue(watch.next().name().endsWith(":AQI prefix=a&after=8"));
+    } finally {
+      server.stop(0);
+    }
   }
 
   private static String grant(long token) {

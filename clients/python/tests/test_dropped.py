@@ -115,9 +115,7 @@ def test_a_client_whose_loop_has_closed_keeps_no_lease_and_no_place(name: str) -
 
 
 # It is not strict, since on a busy machine the waiter may miss its turn.
-@pytest.mark.xfail(
-    raises=errors.BusyError, strict=False, reason="a known issue: it looks like a busy loop"
-)
+@pytest.mark.xfail(raises=errors.BusyError, reason="a known issue: it looks like a paused loop")
 def test_a_stopped_loop_wins_no_lease(name: str) -> None:
     async def story() -> tuple[AsyncClient, asyncio.Task[AsyncLease]]:
         client = AsyncClient(patient())
@@ -129,4 +127,6 @@ def test_a_stopped_loop_wins_no_lease(name: str) -> None:
     with Client(patient()) as other, asyncio.Runner() as runner:
         with other.acquire(f"{name}/line", ttl=LONG):
             _kept = runner.run(story())
-        other.acquire(f"{name}/line", wait=3)
+        # A rival in the line would win whenever the stopped loop's client is slow to confirm.
+        eventually(lambda: all(x.remaining > LONG / 2 for x in other.get(f"{name}/line").holders))
+        other.acquire(f"{name}/line")

@@ -188,7 +188,6 @@ def test_an_executor_job_that_has_not_begun_is_cancelled(name: str) -> None:
     assert not began.is_set()
 
 
-@pytest.mark.xfail(reason="a known issue: a closed generator cannot tell whose doubt closed it")
 def test_a_generator_is_released_at_once_after_an_unrelated_doubt(name: str) -> None:
     async def story() -> None:
         async def rows() -> AsyncGenerator[None, None]:

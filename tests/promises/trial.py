@@ -149,7 +149,7 @@ class Trial:
             time.sleep(0.1)
             file.write_text(f"{lease.token} {passed}\n{lease.token} {min(now(), int(lease.safe_until * 1e9))}\n")
         moments = [died, *(at for at in answers if died < at < passed), passed]
-        outage = sum(max(0, (after - before) / 1e9 - USUAL_GAP - call) for before, after in itertools.pairwise(moments))
+        outage = sum(max(0, (after - before) / 1e9 - USUAL_GAP - 2 * call) for before, after in itertools.pairwise(moments))
         late = (passed - died) / 1e9 - 3
         print(f"a handover was {late:.3f} s late, with outages of {outage:.3f} s", flush=True)
         self.expect("passesOnInTime", late <= 0.1 + 2 * call + outage, f"it passed on after {late:.3f} s, with outages of {outage:.3f} s")

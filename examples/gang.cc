@@ -38,7 +38,7 @@ std::vector<tidelock::Lease> claim(tidelock::Client& client, const Machines& mac
     auto gang = client.acquire_all(machines, {.value = "scheduler"}).wait();
     if (gang || !gang.failure().busy) return std::move(gang).value();
     say("scheduler: waiting, since ", gang.failure().message);
-    watch.next().wait().value();
+    watch.next(1s).wait().value();  // A waiter that leaves the line makes no change.
   }
 }
 

@@ -25,6 +25,24 @@ log = logging.getLogger("scheduler")
 
 
 @dataclass
+class Needs:
+    """The value of a job's lease."""
+
+    machines: int
+    urgent: bool
+    pending: bool
+
+    @staticmethod
+    def parse(value: bytes) -> "Needs | None":
+        """None if something other than runner.py holds the name."""
+        with contextlib.suppress(ValueError):
+            match json.loads(value):
+                case {"machines": int(count), "urgent": bool(urgent), "pending": bool(pending)}:
+                    return Needs(count, urgent, pending)
+        return None
+
+
+@dataclass
 class Plan:
     """What the leader holds for a pending job."""
 
@@ -55,14 +73,14 @@ class Term:
 
     def step(self) -> None:
         revision = self.fleet.sync()
-        jobs = {job: json.loads(value) for job, value in self.values("job/").items()}
-        pending = [job for job in jobs if jobs[job]["pending"]]
-        urgent = {job for job in jobs if jobs[job]["urgent"]}
+        jobs = {job: n for job, value in self.values("job/").items() if (n := Needs.parse(value))}
+        pending = [job for job in jobs if jobs[job].pending]
+        urgent = {job for job in jobs if jobs[job].urgent}
         self.drain()
         self.follow_plans(pending)
         for job in sorted(pending, key=lambda job: job not in urgent):
             if job not in self.plans and not self.fleet.get(f"plan/{job}").holders:
-                self.place(job, jobs[job]["machines"], urgent)
+                self.place(job, jobs[job].machines, urgent)
         self.fleet.next(revision, wait=0.2)
 
     def drain(self) -> None:
@@ -87,7 +105,7 @@ class Term:
         promised = set(b" ".join(self.values("plan/").values()).decode().split())
 
         def will_do(info: tidelock.NameInfo) -> bool:
-            users = {holder.value.decode().removeprefix("job/") for holder in info.holders}
+            users = {h.value.decode(errors="replace").removeprefix("job/") for h in info.holders}
             can_have = not users or (job in urgent and not users & urgent)
             return can_have and info.cordon is None and info.name not in promised
 

@@ -99,7 +99,12 @@ func (w *waiter) wait(ctx context.Context, name string) (*Lease, error) {
 		leases, place, err := w.ask(ctx, newWrite(op))
 		if revokes {
 			w.effect = most(w.effect, effectOf(err))
-		} else if w.preempts && errors.Is(err, ErrBusy) {
+		}
+		if revokes && w.effect == effectDone && errors.Is(err, ErrBusy) {
+			revokes = false // It has had a place, and its victim has been replaced since.
+			leases, place, err = w.ask(ctx, newWrite(preempt{asked, optional(noNewVictim)}))
+		}
+		if w.preempts && !revokes && errors.Is(err, ErrBusy) {
 			// Cluster version 2 reserves no second place, so there the preemptor goes to the back.
 			leases, place, err = w.ask(ctx, newWrite(asked))
 		}
@@ -121,7 +126,7 @@ func (w *waiter) wait(ctx context.Context, name string) (*Lease, error) {
 		if isQuarantine(err) {
 			longest = longestPauseInQuarantine
 		}
-		if (missed || isSilence(err) || isQuarantine(err)) && nap(pause, c.open.Done(), ctx.Done()) && c.open.Err() == nil {
+		if (missed || w.awaitsKey || isSilence(err) || isQuarantine(err)) && nap(pause, c.open.Done(), ctx.Done()) && c.open.Err() == nil {
 			continue
 		}
 		if missed {
@@ -173,6 +178,9 @@ type waiter struct {
 	// A turn that it won too late, or may have won. If it then gets nothing, this is how it ends,
 	// since any other failure would say that it had never held the name.
 	lostTurn *Error
+
+	patience  keyPatience
+	awaitsKey bool // The latest write was denied, and the key file may be about to change.
 }
 
 type placeInLine struct {
@@ -183,6 +191,7 @@ type placeInLine struct {
 func (w *waiter) ask(ctx context.Context, t *task) ([]*Lease, *placeInLine, error) {
 	t.waits = true
 	leases, place, err := w.client.ask(ctx, t, w.options)
+	w.awaitsKey = w.patience.bears(ctx, err)
 	if errors.Is(err, ErrUnknown) || (errors.Is(err, ErrTooLate) && w.lostTurn == nil) {
 		w.lostTurn = err.(*Error)
 	}

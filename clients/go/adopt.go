@@ -62,6 +62,7 @@ func (c *Client) Adopt(ctx context.Context, saved SavedHandle, options Options) 
 
 // adopt also gives the write that has spent the saved handle, if one has.
 func (c *Client) adopt(ctx context.Context, op adopt, options Options) (_ *Lease, spent *task, _ error) {
+	var patience keyPatience
 	for {
 		t, pause := newWrite(op).on(options.IfHeld), pollInterval
 		t.waits = true // Even the first step may spend the handle, so it is resolved through any outage.
@@ -70,7 +71,9 @@ func (c *Client) adopt(ctx context.Context, op adopt, options Options) (_ *Lease
 			spent = t
 		}
 		pending, isPending := r.(adoptionPending)
+		_, failure := expect[adoptionPending](r, err)
 		switch {
+		case patience.bears(ctx, failure):
 		case err == nil && !isPending:
 			leases, _, err := c.take(ctx, t, r, firstSent, options)
 			lease, err := only(leases, err)
@@ -85,7 +88,22 @@ func (c *Client) adopt(ctx context.Context, op adopt, options Options) (_ *Lease
 			return nil, spent, err
 		}
 		if !nap(pause, c.open.Done(), ctx.Done()) || c.open.Err() != nil {
+			if spent != nil && c.open.Err() == nil {
+				c.session.prolongTicket(newWrite(op).on(options.IfHeld))
+			}
 			return nil, spent, waitIsOver(ctx)
 		}
 	}
+}
+
+// prolongTicket sends a cancelled adoption's last poll, so that a retry has a whole TTL. It runs outside
+// the loop.
+func (s *session) prolongTicket(poll *task) {
+	poll.onReply = func(r reply) {
+		if _, won := r.result.(adopted); won {
+			poll.won = r.result
+			s.unclaimed.keep(poll)
+		}
+	}
+	s.do(func() { s.submit(poll) })
 }

@@ -102,6 +102,7 @@ type gangCall struct {
 	hasBegun     bool // The service has, or may have, a gang of this call's.
 	isBlocked    bool // The service's last word was that some member is taken.
 	mayBeGranted bool
+	patience     keyPatience
 }
 
 func (g *gangCall) acquire(ctx context.Context, names []string) (gang Gang, err error) {
@@ -116,7 +117,7 @@ func (g *gangCall) acquire(ctx context.Context, names []string) (gang Gang, err 
 		if state, err = g.attempt(ctx, self, len(names)); err == nil {
 			gang, err = g.client.Gang(ctx, state.Name)
 		}
-		if !g.mayTryAgain(err, lapses) || !g.client.rest(ctx, most(state.Pause, gangRetryPause)) {
+		if !g.mayTryAgain(ctx, err, lapses) || !g.client.rest(ctx, most(state.Pause, gangRetryPause)) {
 			break
 		}
 	}
@@ -130,11 +131,11 @@ func (g *gangCall) acquire(ctx context.Context, names []string) (gang Gang, err 
 }
 
 // A call that may wait is told ErrBusy only if it took over the gang of one that might not.
-func (g *gangCall) mayTryAgain(err error, lapses int) bool {
+func (g *gangCall) mayTryAgain(ctx context.Context, err error, lapses int) bool {
 	if g.wait == 0 {
 		return err == errGangLapsed && lapses == 0
 	}
-	return isSilence(err) || errors.Is(err, ErrBusy)
+	return g.patience.bears(ctx, err) || isSilence(err) || errors.Is(err, ErrBusy)
 }
 
 // A lapse says nothing of the gang's names.
@@ -164,7 +165,7 @@ func (g *gangCall) attempt(ctx context.Context, self *gangCaller, size int) (sta
 	for err == nil {
 		state, err = g.send(ctx, gangConfirm{}, g.condition)
 		if err == nil {
-			g.isBlocked = state.Stage == gangWaiting
+			g.isBlocked, g.patience = state.Stage == gangWaiting, keyPatience{}
 		}
 		if state.Stage == gangGranting || state.Stage == gangHeld {
 			g.condition, g.mayBeGranted = Condition{}, true

@@ -135,7 +135,8 @@ func (m *Mirror) Sync(ctx context.Context) (Revision, error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.needed = newest.Newest; m.needed > m.revision {
+	if newest.Newest > m.needed && newest.Newest > m.revision {
+		m.needed = newest.Newest
 		m.hurry()
 	}
 	err = m.await(ctx, func() bool { return m.revision >= newest.Newest })

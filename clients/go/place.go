@@ -97,7 +97,7 @@ func (w *waiter) standInLine(ctx context.Context, name string, queued placeInLin
 		}
 		if stillQueued != nil {
 			queued.ahead = stillQueued.ahead
-		} else if !isSilence(err) {
+		} else if !isSilence(err) && !w.awaitsKey {
 			return leases, err
 		}
 	}

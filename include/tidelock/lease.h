@@ -100,6 +100,7 @@ class Lease {
   // After hand_off(), or beside a transfer() that is under way, it does nothing and is kInvalid.
   Pending<Released> release();
   // Gives a ticket for Client::redeem(). For one TTL the name is kept for whoever has it.
+  // From now on destruction releases nothing, unless this fails as kRevoked.
   Pending<Handle> transfer();
   // For one TTL the lease is kept for whoever adopts its handle(), at once and with this token.
   Pending<HandedOff> hand_off();

@@ -35,7 +35,7 @@ Pending<Handle> transfer(Engine& engine, Handle lease, std::shared_ptr<Waiting> 
     if (done != nullptr && waiting) {
       waiting->leave_unclaimed = [&unclaimed, step](Instant) { unclaimed.keep(step); };
     }
-    if (on_end) on_end(done != nullptr, now);
+    if (on_end) on_end(step.reply.failed_as(leases::Failed::Reason::kRevoked), now);
     if (waiting && waiting->is_stopped) waiting->stop(engine, now);
     if (done == nullptr) return to_failure(step.reply, engine);
     return to_public(

@@ -71,7 +71,7 @@ struct Waiting {
 [[nodiscard]] Pending<NameInfo> inspect(Engine& engine, leases::Inspect request);
 [[nodiscard]] Pending<Released> release(Engine& engine, leases::Handle handle);
 // `on_end`, if any, runs on the engine's core before the caller hears. It is told whether the call
-// has a ticket for its caller.
+// failed as revoked.
 [[nodiscard]] Pending<Handle> transfer(Engine& engine, Handle lease,
                                        std::shared_ptr<Waiting> waiting,
                                        std::function<void(bool, Instant)> on_end = {});

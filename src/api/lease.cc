@@ -28,7 +28,7 @@ const char* give_up(detail::LeaseState& state, Way way) {
     }
     disposal.detached = way == Way::kDetach;
     if (way == Way::kHandOff) ++disposal.hand_offs;
-    disposal.done |= way != Way::kTransfer;
+    disposal.done = true;
     if (way == Way::kTransfer) ++disposal.transfers;
     return nullptr;
   });
@@ -131,10 +131,11 @@ Pending<Released> Lease::release() {
 Pending<Handle> api::transfer(detail::LeaseState& lease, std::shared_ptr<Waiting> waiting) {
   Engine& engine = *lease.engine;
   if (const char* refusal = give_up(lease, Way::kTransfer)) return invalid<Handle>(engine, refusal);
-  auto on_end = [&engine, disposal = lease.disposal, handle = lease.handle](bool has_ticket,
+  auto on_end = [&engine, disposal = lease.disposal, handle = lease.handle](bool is_revoked,
                                                                             Instant now) {
     --disposal->transfers;
-    disposal->done |= has_ticket;
+    // After any other failure a retry can still pass the lease on.
+    if (is_revoked) disposal->done = disposal->detached;
     release_if_untransferred(engine.client(), *disposal, handle, now);
   };
   return transfer(engine, to_public(lease.handle), std::move(waiting), std::move(on_end));

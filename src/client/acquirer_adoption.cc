@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "client/acquirer.h"
+#include "leases/relay.h"
 
 namespace tidelock::client {
 namespace {
@@ -33,7 +34,7 @@ void Acquirer::on_adopted(Attempts::iterator attempt, const leases::Adopted& ado
 }
 
 // Once it has a ticket, the old handle is spent. So from then on it waits through any outage.
-void Acquirer::on_not_adopted(Attempts::iterator attempt, const Reply& reply) {
+void Acquirer::on_not_adopted(Attempts::iterator attempt, const Reply& reply, bool awaits_key) {
   // Any other failure would say that the lease is as it was.
   const auto give_up = [this, attempt](Instant now) {
     Reply unknown{
@@ -47,6 +48,8 @@ void Acquirer::on_not_adopted(Attempts::iterator attempt, const Reply& reply) {
     next.handle = {pending->ticket, next.secret};
     attempt->last_reply = reply;
     pause = pending->pause();
+  } else if (awaits_key) {
+    attempt->last_reply = reply;
   } else if (reply.outcome == Outcome::kDone || attempt->effect != Effect::kDone) {
     return end(attempt, {.reply = reply});
   } else if (reply.abandoned || is_denial(reply)) {
@@ -55,9 +58,19 @@ void Acquirer::on_not_adopted(Attempts::iterator attempt, const Reply& reply) {
   attempt->timer.emplace(client_.connection().schedule(), [this, attempt, give_up](Instant now) {
     if (attempt->asking) return;
     if (attempt->waits(now)) return ask(attempt, attempt->operation, now);
+    if (attempt->leaves_unclaimed && attempt->effect == Effect::kDone)
+      prolong_ticket(*attempt, now);
     give_up(now);
   });
   attempt->timer->set(std::min(reply.ended + pause, std::max(attempt->wait_until, reply.ended)));
+}
+
+// A ticket lasts one TTL from its last poll. This poll gives all of that to the caller's retry.
+void Acquirer::prolong_ticket(const Attempt& attempt, Instant now) {
+  client_.ask(on_condition(attempt.claim.condition, attempt.operation), nopaxos::Priority::kUrgent,
+              {}, now, [this, poll = attempt.operation](const Reply& reply) {
+                if (reply.as<leases::Adopted>() != nullptr) client_.unclaimed().keep({poll, reply});
+              });
 }
 
 }  // namespace tidelock::client

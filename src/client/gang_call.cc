@@ -126,12 +126,14 @@ void GangCall::on_state(const Reply& reply, bool confirms) {
 void GangCall::retry_or_give_up(void (GangCall::*step)(Instant), Instant now) {
   Reply failure = *std::exchange(failure_, std::nullopt);
   failure.ended = now;
-  const bool is_final = failure.outcome == Outcome::kDone && failure.as<leases::Busy>() == nullptr;
+  const bool is_final = !key_patience_.bears(failure, until_) &&
+                        failure.outcome == Outcome::kDone && failure.as<leases::Busy>() == nullptr;
   if (is_final || failure.abandoned || !may_wait(now)) return give_up(std::move(failure));
   pause_before(step, now + kGangRetryPause);
 }
 
 void GangCall::go_on(const leases::GangState& state, bool confirms, Instant now) {
+  key_patience_ = {};
   if (state.stage == GangStage::kHeld) return list(state.name, now);
   if (port_.is_unwanted()) return give_up(out_of_time(now));
   const Instant next = now + state.pause;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/client.h"
+#include "client/key_patience.h"
 #include "leases/gang_names.h"
 
 namespace tidelock::client {
@@ -84,6 +85,7 @@ class GangCall : public std::enable_shared_from_this<GangCall> {
   Instant overtime_ends_ = kNever;
   GangRequest request_;  // It has no names if the call only lists.
   Instant until_ = Instant::min();
+  KeyPatience key_patience_;
   std::size_t next_part_ = 0;
   bool has_begun_ = false;  // The service has, or may have, a gang of this call's.
   bool may_be_granted_ = false;

@@ -118,6 +118,12 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
         failed != nullptr && wait() > 0s && leases::is_quarantined(*failed)) {
       return sit_out(*failed);
     }
+    if (auto* preempt = std::get_if<leases::Preempt>(&operation_);
+        preempt != nullptr && is_refused_a_second_place(result) &&
+        preempt->victim != leases::kNoNewVictim) {
+      preempt->victim = leases::kNoNewVictim;  // The one that it named has been replaced.
+      return ask(net::now());
+    }
     if (wait() > 0s && ends_a_wait(result)) {
       if (may_join_again()) return join_again();
       const Outcome outcome = may_have_revoked_ ? Outcome::kUnknown : Outcome::kNotExecuted;
@@ -182,18 +188,22 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     answer(response_for(stale_grant()));
   }
 
+  [[nodiscard]] bool is_refused_a_second_place(const leases::Result& result) const {
+    return !idempotency_ && may_have_revoked_ && std::holds_alternative<leases::Busy>(result);
+  }
+
   [[nodiscard]] bool ends_a_wait(const leases::Result& result) const {
     const auto* failed = std::get_if<leases::Failed>(&result);
-    return std::holds_alternative<leases::Released>(result) ||
-           (!idempotency_ && may_have_revoked_ && std::holds_alternative<leases::Busy>(result)) ||
+    return std::holds_alternative<leases::Released>(result) || is_refused_a_second_place(result) ||
            (failed != nullptr && failed->reason == leases::Failed::Reason::kGone);
   }
 
   // A place that lapsed because the cluster did not hear from us has not ended the caller's wait.
-  // With a key, the cluster decides that for all attempts.
+  // Nor does a cleared line end a preemption. With a key, the cluster decides for all attempts.
   [[nodiscard]] bool may_join_again() const {
     const Instant now = net::now();
-    return !idempotency_ && place_ && place_->may_have_lapsed(now) && now < arrived_at_ + wait();
+    return !idempotency_ && place_ && (may_have_revoked_ || place_->may_have_lapsed(now)) &&
+           now < arrived_at_ + wait();
   }
 
   // A caller with a key may come back for its place. Until then it is a silent waiter, whom the

@@ -82,6 +82,24 @@ class Waits(WithGateway):
         self.call.must("release", handle=held["handle"])
         self.assertEqual(Answer(wait.getresponse()).status, 200)
 
+    def test_a_preemptor_whose_victim_was_replaced_joins_a_cleared_line_again(self) -> None:
+        call = self.caller_for("preemptors", "--admin", "")
+        for name, key in ("bare", None), ("keyed", new_key()):
+            victim = call.must("acquire", name=name, ttl_ms=LONG)
+            terms = {"name": name, "token": victim["token"], "ttl_ms": LONG, "wait_ms": LONG}
+            waits = []
+            for each in None, key:
+                waits.append(call.send("preempt", each, **terms))
+                self.addCleanup(waits[-1].close)
+                self.call.await_waiters(name, len(waits))
+            call.must("release", handle=victim["handle"])
+            won = Answer(waits[0].getresponse())
+            self.must("revoke", name, "--waiters")
+            self.call.await_waiters(name, 1)
+            call.must("renew", handle=won["handle"])
+            call.must("release", handle=won["handle"])
+            self.assertEqual(Answer(waits[1].getresponse()).status, 200)
+
     def test_a_wait_whose_place_lapsed_while_its_gateway_was_paused_joins_again(self) -> None:
         process, call = self.start_gateway()
         self.caller_for("admin", "--admin", "")

@@ -23,6 +23,19 @@ struct Examples : Running {
   }
 };
 
+TEST_F(Examples, TheSchedulerGetsAMachineThatWasKeptForAGangThatLeft) {
+  const Lease busy = client->acquire("busy", {.ttl = 1min}).wait().value();
+  Lease job = client->acquire("job", {.ttl = 1min}).wait().value();
+  const auto gang = job.acquire_gang({"busy", "machine/1"}, {.wait = 1min});
+  while (client->get("machine/1").wait()->waiter_count == 0) continue;
+  Shell scheduler(
+      fmt::format("cd '{}'; exec '" BUILD "/gang' tidelock.toml", folder.path().string()));
+  scheduler.line();
+  ASSERT_THAT(scheduler.line(), HasSubstr("waiting"));
+  job.release().wait().value();
+  EXPECT_THAT(scheduler.rest(), HasSubstr("resigned"));
+}
+
 TEST_F(Examples, TheSchedulerHandsAMachineToTheSecondGangOnlyAfterTheFirst) {
   const std::string story = output_of("'" BUILD "/gang' tidelock.toml");
   EXPECT_THAT(story, ContainsRegex("training is done on machine/3.*claimed 2 machines for rendering"

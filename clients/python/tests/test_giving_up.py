@@ -1,12 +1,13 @@
 """A release, a transfer or a hand-off that another thread or task begins is not lost."""
 
 import asyncio
+import dataclasses
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
-from support import eventually, patient
+from support import Relay, eventually, patient
 
-from tidelock import AsyncClient, Client, errors
+from tidelock import AsyncClient, Client, Config, errors
 
 LONG = 600
 WAYS = ["release", "transfer", "hand_off"]
@@ -80,3 +81,48 @@ def test_a_lease_is_released_after_a_refused_hand_off() -> None:
             lease.hand_off()
         lease.release()
         assert client.get(name).holder_count == 0
+
+
+def test_an_async_block_releases_a_lease_that_was_revoked_before_its_hand_off() -> None:
+    async def story() -> None:
+        name = "python/giving-up/revoked-in-an-async-block"
+        async with (network := Relay()).carrying_async(patient()) as client:
+            async with await client.acquire(name, ttl=LONG) as lease:
+                network.lose_answers = network.lose_requests = True  # It hears of no revocation.
+                with Client(patient()) as other:
+                    other.revoke(name)
+                hand_off = asyncio.create_task(lease.hand_off())
+                await asyncio.sleep(0)
+                network.lose_answers = network.lose_requests = False
+                with pytest.raises(errors.RevokedError):
+                    await hand_off
+            assert (await client.get(name)).holder_count == 0
+
+    asyncio.run(story())
+
+
+def hasty() -> Config:
+    return dataclasses.replace(patient(), retry_for=5, resolve_for=0.1)
+
+
+def test_the_end_of_a_blocking_block_leaves_an_unknown_transfer_to_its_retry() -> None:
+    with (network := Relay()).carrying(hasty()) as client:
+        with client.acquire("python/giving-up/unknown", ttl=LONG, wait=60) as lease:
+            network.lose_answers = True
+            with pytest.raises(errors.UnknownError):
+                lease.transfer()
+            network.lose_answers = False
+        client.release(lease.transfer())
+
+
+def test_the_end_of_an_async_block_leaves_an_unknown_transfer_to_its_retry() -> None:
+    async def story() -> None:
+        async with (network := Relay()).carrying_async(hasty()) as client:
+            async with await client.acquire("python/giving-up/async", ttl=LONG, wait=60) as lease:
+                network.lose_answers = True
+                with pytest.raises(errors.UnknownError):
+                    await lease.transfer()
+                network.lose_answers = False
+            await client.release(await lease.transfer())
+
+    asyncio.run(story())

@@ -89,8 +89,8 @@ class Lease(Holding):
             result = _finish(start(), read)
             self._disposed_of = True
             return result
-        except errors.RevokedError:
-            self._disposed_of = False  # Nobody can adopt it, so its block releases it.
+        except BaseException as error:
+            self._note_failure(start, error)
             raise
         finally:
             self._disposals.discard(token)

@@ -3,7 +3,7 @@
 import contextlib
 import enum
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Self
 
 from . import _native, _results, errors
@@ -34,7 +34,7 @@ class Holding:
     _promised = -math.inf  # Its `safe_until` just before that.
     _handed_over = False  # It was detached, or its release or transfer has begun.
     _detached = _in_block = False
-    _disposed_of = False  # Its release or hand-off has begun, or its transfer has succeeded.
+    _disposed_of = False  # Its release has begun, or a successor has it or may yet get it.
 
     def __init__(self, session: Session, native: _native.Lease) -> None:
         self._session, self._native, self._ttl = session, native, native.ttl()
@@ -136,8 +136,12 @@ class Holding:
         return self._session.start(self._native.transfer)
 
     def _start_hand_off(self) -> _native.Call:
-        self._disposed_of = True  # Even if it fails, a successor can still adopt the lease.
         return self._session.start(self._native.hand_off)
+
+    def _note_failure(self, start: Callable[[], _native.Call], error: BaseException) -> None:
+        """A failed transfer or hand-off can be made again, unless the lease was revoked."""
+        if start != self._start_release:
+            self._disposed_of = not isinstance(error, errors.RevokedError)
 
     def _start_set_value(self, value: bytes, if_held: Condition | None) -> _native.Call:
         return self._session.start(self._session.native.set_value, self.handle, value, if_held)

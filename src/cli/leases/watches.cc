@@ -1,6 +1,9 @@
 // The commands that wait for leases to change.
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <thread>
+
 #include "api/actor_json.h"
 #include "cli/leases/access.h"
 #include "cli/output.h"
@@ -103,6 +106,8 @@ struct Observe : Following {
 
 // Only the leader can stop believing before its deadline, so from outside this is a revocation.
 struct Resign {
+  static constexpr Millis kPollInterval{100};
+
   std::string name;
   Access access;
 
@@ -112,24 +117,23 @@ struct Resign {
   }
   [[nodiscard]] Exit run(const Options& options) const {
     Client client = access.connect(options);
-    Result<Observation> observation = client.observe(name).wait();
-    if (!observation) return report(options, observation.failure());
-
-    for (std::optional<Token> deposed;;) {
-      Result<std::optional<Holder>> news = observation->next().wait();
-      if (!news && deposed)
+    for (std::optional<Token> deposed;; std::this_thread::sleep_for(kPollInterval)) {
+      Result<NameInfo> info = client.get(name).wait();
+      if (!info && deposed)
         return report(options, {Failure::Code::kUnknown, "it is revoked, but was not seen to end"});
-      if (!news) return report(options, news.failure());
-      const std::optional<Holder>& leader = news.value();
-      if (deposed && (!leader || leader->token != deposed)) {
+      if (!info) return report(options, info.failure());
+      // A ticket counts, since the leader whose term is being adopted may believe until it ends.
+      const auto term = std::ranges::find(info->holders, 1U, &Holder::limit);
+      const bool is_vacant = term == info->holders.end();
+      if (deposed && (is_vacant || term->token != deposed)) {
         print(options, {{"token", *deposed}, {"resigned", true}});
         return Exit::kDone;
       }
-      if (!leader) return report(options, {Failure::Code::kGone, "nobody leads " + name});
+      if (is_vacant) return report(options, {Failure::Code::kGone, "nobody leads " + name});
       if (deposed) continue;  // If a second revocation failed, that would hide the first.
-      deposed = leader->token;
-      const Result<Revocation> revocation = access.connect_as_admin(options).revoke(name, deposed);
+      Result<Revocation> revocation = access.connect_as_admin(options).revoke(name, term->token);
       if (!revocation) return report(options, revocation.failure());
+      if (revocation->holders > 0) deposed = term->token;  // Or else it has just passed on.
     }
   }
 };

@@ -45,8 +45,10 @@ Result Registrar::preempt(const Applicant& who, const Preempt& request) {
   const auto [taken, own, skipped] = lines_.obstacle(asked.name, who.client, terms.limit);
   const Name* found = claims_.names().find(asked.name);
   const Claim* victim = found != nullptr ? find_victim(request, *found, claims_, now_) : nullptr;
-  if (taken != nullptr && (claims_.find_place(*taken, who.client) != nullptr ||
-                           is_refused(request, *taken, victim, who.client))) {
+  // A client has one place in a line. Its plain wait gives way, in enter(), and joins again later.
+  const Claim* place = taken != nullptr ? claims_.find_place(*taken, who.client) : nullptr;
+  const bool must_keep_place = place != nullptr && (place->reserved() || place->in_gang());
+  if (taken != nullptr && (must_keep_place || is_refused(request, *taken, victim, who.client))) {
     return Busy{summarize(*taken, claims_, now_)};
   }
   const bool waits = taken != nullptr || victim != nullptr;

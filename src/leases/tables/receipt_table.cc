@@ -127,7 +127,13 @@ Result ReceiptTable::begin(const Receipt& receipt, const Relay& relay, Execute e
 
 Result ReceiptTable::join_again(const Receipt& receipt, const Relay& relay, Execute execute) {
   const Millis rest = std::chrono::ceil<Millis>(receipt.wait.ends - now_);
-  const Result result = execute(second_joining(relay.operation, rest));
+  LeaseOperation joining = second_joining(relay.operation, rest);
+  Result result = execute(joining);
+  if (auto* preempt = std::get_if<Preempt>(&joining);
+      preempt != nullptr && std::holds_alternative<Busy>(result)) {
+    preempt->victim = kNoNewVictim;  // The one that it named has been replaced.
+    result = execute(joining);
+  }
   rows_.edit(receipt).key.salt = relay.key->salt;
   // A refusal must not look like that of a call's first step, which would have revoked nobody.
   Recorded recorded = record(receipt, std::holds_alternative<Busy>(result) ? gone() : result);

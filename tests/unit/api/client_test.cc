@@ -130,6 +130,20 @@ TEST_F(Api, ALeaseIsReleasedIfItsTransferFails) {
   }
 }
 
+TEST_F(Api, DestroyingALeaseLeavesItsUnknownTransferToARetry) {
+  Client cyd({.config_file = service.config_file, .retry_for = 1s, .resolve_for = 1ms});
+  std::optional lease = cyd.acquire("printer", {.ttl = 1h, .wait = 1min}).wait().value();
+  Handle handle = lease->handle();
+  handle.saved = false;
+  service.deaf = true;
+  EXPECT_FALSE(lease->transfer().wait());
+  lease.reset();
+  service.deaf = false;
+  Result<Handle> ticket = cyd.transfer(handle).wait();
+  while (!ticket && ticket.failure().code != Code::kGone) ticket = cyd.transfer(handle).wait();
+  EXPECT_TRUE(ticket);
+}
+
 TEST_F(Api, DestroyingALeaseDoesNotSpoilItsTransfer) {
   Pending<Handle> ticket = ada.acquire("printer", {.ttl = 1h}).wait()->transfer();
   EXPECT_TRUE(bob.redeem(ticket.wait().value(), {.ttl = 1h}).wait());

@@ -10,11 +10,11 @@ struct Successors : ::testing::Test {
     user.acquirer.adopt(handle, world.now, user.claim(later));
     return later;
   }
-  Later<Acquired> preempt(World::User& user) {
+  Later<Acquired> preempt(World::User& user, std::optional<leases::Token> victim = {}) {
     auto later = std::make_shared<std::optional<Acquired>>();
     Claim claim = user.claim(later);
     claim.outwaits_itself = true;
-    user.acquirer.preempt("a", {}, {10s}, kForever, world.now, claim);
+    user.acquirer.preempt("a", victim, {10s}, kForever, world.now, claim);
     return later;
   }
   World::User& operator_with_upkeep() {
@@ -144,6 +144,59 @@ TEST_F(Successors, APreemptorThatJoinsTheLineAgainRevokesNobody) {
   EXPECT_EQ(won->standing(world.now), Standing::kHeld);
   won->release(world.now, {});
   EXPECT_EQ(world.await(second).holdings.size(), 1);
+}
+
+TEST_F(Successors, APreemptorJoinsTheLineAgainThoughItsVictimWasReplaced) {
+  const auto victim = ada.hold("a", 10s);
+  const auto first = preempt(bob, victim->belief().token);
+  world.run_for(10ms);
+  const auto second = preempt(cat, victim->belief().token);
+  world.run_for(10ms);
+  victim->release(world.now, {});
+  const auto won = world.await(first).holdings.at(0);
+  world.await(ada.write(leases::ClearLine{"a"}));
+  const auto waiter = ada.acquire("a", 10s, kForever);
+  world.run_for(5s);
+  EXPECT_EQ(won->standing(world.now), Standing::kHeld);
+  won->release(world.now, {});
+  EXPECT_EQ(world.await(second).holdings.size(), 1);
+  EXPECT_FALSE(waiter->has_value());
+}
+
+TEST_F(Successors, APreemptorPassesAWaitOfItsOwnClient) {
+  const auto victim = ada.hold("a", 3s);
+  const auto wait = bob.acquire("a", 10s, kForever);
+  world.run_for(10ms);
+  const Acquired won = world.await(preempt(bob, victim->belief().token));
+  ASSERT_EQ(won.holdings.size(), 1);
+  EXPECT_FALSE(wait->has_value());
+  won.holdings[0]->release(world.now, {});
+  EXPECT_EQ(world.await(wait).holdings.size(), 1);
+}
+
+TEST_F(Successors, WaitsOutlastTheMomentBeforeARotatedKeyArrives) {
+  const auto old = ada.hold("a", 2s);
+  const auto adoption = adopt(bob, old->handle());
+  const auto wait = cat.acquire("a", 10s, kForever);
+  world.run_for(100ms);
+  world.credential = leases::credential_of(leases::principal_of(leases::kOperator), 7);
+  world.run_for(1s);
+  world.credential = leases::kOperator;
+  ASSERT_FALSE(adoption->has_value() || wait->has_value());
+  world.await(adoption).holdings.at(0)->release(world.now, {});
+  EXPECT_EQ(world.await(wait).holdings.size(), 1);
+}
+
+TEST_F(Successors, AWaitIsDeniedIfNoNewKeyArrives) {
+  const auto holder = ada.hold("a", 1min);
+  const auto wait = cat.acquire("a", 10s, kForever);
+  const auto short_wait = bob.acquire("a", 10s, 1500ms);
+  world.run_for(100ms);
+  world.credential = leases::credential_of(leases::principal_of(leases::kOperator), 7);
+  world.run_for(3s);
+  ASSERT_TRUE(wait->has_value());
+  EXPECT_TRUE(world.await(wait).reply.failed_as(leases::Failed::Reason::kDenied));
+  EXPECT_TRUE(world.await(short_wait).reply.failed_as(leases::Failed::Reason::kDenied));
 }
 
 TEST_F(Successors, APreemptorThatJoinsTheLineAgainIsStillFirst) {

@@ -55,6 +55,27 @@ TEST_F(SpentHandles, OnlyOneOfTwoRetriesGetsTheLease) {
   EXPECT_FALSE(rival->has_value());
 }
 
+TEST_F(SpentHandles, ACancelledAdoptionIsKeptForAWholeTtl) {
+  const Call call = adopt();
+  world.run_for(19s);  // Its next poll is almost due.
+  bob.acquirer.abandon(call.wait, world.now);
+  world.run_for(59s);
+  EXPECT_EQ(world.await(adopt().result).holdings.size(), 1);
+  EXPECT_FALSE(rival->has_value());
+}
+
+TEST_F(SpentHandles, ARetryGetsTheLeaseThatTheLastPollWon) {
+  const Call call = adopt();
+  world.run_for(59s);
+  bob.mute = true;
+  bob.acquirer.abandon(call.wait, world.now);
+  world.run_for(2s);
+  const Call retry = adopt();
+  bob.mute = false;
+  EXPECT_EQ(world.await(retry.result).holdings.size(), 1);
+  EXPECT_FALSE(rival->has_value());
+}
+
 TEST_F(SpentHandles, ManyAbandonedRetriesAreEachSentOnce) {
   world.await(ada.write(leases::HandOff{old->handle()}));
   for (int i = 0; i < 100; ++i) bob.acquirer.abandon(adopt().wait, world.now);

@@ -266,15 +266,29 @@ TEST_F(Relayed, ClearingTheLineEndsAnAcquireButNotAPreemption) {
   EXPECT_TRUE(is<Renewed>(cat.write(Renew{next})));
 }
 
+TEST_F(Relayed, APreemptorJoinsAgainThoughItsVictimWasReplaced) {
+  const Handle victim = cat.hold("a");
+  const Relay preempts{Preempt{{"a", {1}, {10s}, 1min}, victim.token}, key_numbered(1)};
+  const Token place = recorded_as<Queued>(ada.write(preempts)).place;
+  cat.write(ClearLine{"a"});
+  cat.release(victim);
+  const Handle next = cat.hold("a");
+  EXPECT_GT(recorded_as<Queued>(ada.write(preempts)).place, place);
+  EXPECT_TRUE(is<Renewed>(cat.write(Renew{next})));
+}
+
 TEST_F(Relayed, AReceiptTellsWhetherAFailedPreemptionRevokedAnybody) {
   const Handle victim = cat.hold("a");
   const Preempt preempt{{"a", {1}, {10s}, 1min}, victim.token};
-  recorded_as<Queued>(ada.write(Relay{preempt, key_numbered(1)}));
+  const Handle term = cat.hold("term");
+  const Relay in_term{preempt, key_numbered(1), Condition{"term", term.token}};
+  recorded_as<Queued>(ada.write(in_term));
   cat.write(ClearLine{"a"});
   cat.release(victim);
+  cat.release(term);
   cat.hold("a");
-  const Result has_revoked = bob.write(Relay{preempt, key_numbered(1)});
-  EXPECT_EQ(recorded_as<Failed>(has_revoked).reason, Reason::kGone);
+  const Result has_revoked = bob.write(in_term);
+  EXPECT_EQ(recorded_as<Failed>(has_revoked).reason, Reason::kConditionFailed);
   EXPECT_TRUE(as<Recorded>(has_revoked).replayed);
   EXPECT_NE(as<Recorded>(has_revoked).salt, kNoSalt);
   EXPECT_EQ(as<Recorded>(bob.write(Relay{preempt, key_numbered(2)})).salt, kNoSalt);

@@ -80,6 +80,18 @@ TEST_F(Preemptors, ThatJoinAgainPassTheWaitersAndRevokeNobody) {
   EXPECT_TRUE(is<Renewed>(ada.write(Renew{holder})));
 }
 
+TEST_F(Preemptors, EndTheirClientsPlainWaitUnlessTheyAreRefused) {
+  const Handle victim = ada.hold("a");
+  const Handle place = bob.queue("a");
+  EXPECT_TRUE(is<Busy>(bob.write(Preempt{{"a", {1}, {1s}, 1min}, place.token})));
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{place})));
+  EXPECT_TRUE(is<Queued>(bob.write(Preempt{{"a", {1}, {1s}, 1min}, victim.token})));
+  EXPECT_EQ(reason(bob.write(Confirm{place})), Reason::kGone);
+  EXPECT_TRUE(is<Busy>(bob.write(Preempt{{"a", {2}, {1s}, 1min}, victim.token})));
+  reload();
+  EXPECT_EQ(service.get("a").waiter_count, 1);
+}
+
 TEST_F(Preemptors, WhoLoseTheRightAreSkipped) {
   User admin = user_with({{{Right::kAdmin, ""}}});
   const Bytes name = as<Principals>(service.send(ListPrincipals{"o"})).principals.at(0).name;

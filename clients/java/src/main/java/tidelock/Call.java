@@ -1,10 +1,12 @@
 package tidelock;
 
+import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -21,6 +23,7 @@ final class Call {
 
   private final Gateway gateway;
   private final Duration wait;
+  private final Condition condition; // Null if there is none.
   private Deadline endOfWait;
   private Effect effect = Effect.NONE;
   private int attempts; // Of the latest request.
@@ -30,12 +33,13 @@ final class Call {
   private Unclaimed.Step step; // Where a retry of such a call would go on, or null.
 
   Call(Gateway gateway) {
-    this(gateway, Duration.ZERO);
+    this(gateway, Duration.ZERO, null);
   }
 
-  Call(Gateway gateway, Duration wait) {
+  Call(Gateway gateway, Duration wait, Condition condition) {
     this.gateway = gateway;
     this.wait = wait;
+    this.condition = condition;
     this.endOfWait = Deadline.now().plus(wait);
   }
 
@@ -126,12 +130,16 @@ final class Call {
     Deadline end = endOfStep();
     Map<String, Object> fields = new HashMap<>(body);
     while (true) {
-      String key = nextKey();
+      Unclaimed.Key key = nextKey();
       try {
         T answer = retryUntil(end, () -> send(path, fields, key, type));
         effect = Effect.DONE;
         return answer;
       } catch (TidelockException failure) {
+        if (failure.is("condition_failed") && !Objects.equals(key.condition(), condition)) {
+          setKey(null); // The earlier call's step has not run, and never will.
+          continue;
+        }
         boolean neverRan = failure.is(KEY_TOO_OLD) && attempts == 1;
         if (!neverRan) {
           note(failure);
@@ -153,9 +161,20 @@ final class Call {
     }
   }
 
-  private <T> T send(String path, Map<String, ?> fields, String key, Class<T> type)
+  /** Sends the next step, and leaves its answer to a retry of the call. */
+  void sendUnawaited() {
+    gateway.begin(post(first.path(), step.request().body(), nextKey()))
+        .closeAfter(gateway.retryFor);
+  }
+
+  private HttpRequest.Builder post(String path, Map<String, ?> fields, Unclaimed.Key key) {
+    Map<String, ?> body = key.condition() == null ? fields : key.condition().addTo(fields);
+    return gateway.post(path, body).header("Idempotency-Key", key.text());
+  }
+
+  private <T> T send(String path, Map<String, ?> fields, Unclaimed.Key key, Class<T> type)
       throws TidelockException, InterruptedException {
-    var request = gateway.post(path, fields).header("Idempotency-Key", key);
+    var request = post(path, fields, key);
     if (Gateway.URGENT.contains(path)) {
       return gateway.sendUrgent(request, Duration.ZERO, () -> attempts++, type);
     }
@@ -166,15 +185,15 @@ final class Call {
     return gateway.sendWait(request, gateway.attemptTimeout.plus(inLine), type);
   }
 
-  private String nextKey() {
+  private Unclaimed.Key nextKey() {
     Unclaimed.Key key = step == null ? null : step.key();
     if (key == null) {
       key = new Unclaimed.Key(
-          Instant.now().getEpochSecond() + "-" + UUID.randomUUID(), Deadline.now());
+          Instant.now().getEpochSecond() + "-" + UUID.randomUUID(), Deadline.now(), condition);
       setKey(key);
     }
     firstSent = key.firstSent();
-    return key.text();
+    return key;
   }
 
   private void setKey(Unclaimed.Key key) {

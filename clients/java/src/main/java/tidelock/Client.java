@@ -156,11 +156,7 @@ public final class Client {
 
   private void write(String path, Map<String, ?> body)
       throws TidelockException, InterruptedException {
-    new Call(gateway).writeOnce(path, withCondition(body), Object.class);
-  }
-
-  private Map<String, ?> withCondition(Map<String, ?> body) {
-    return condition == null ? body : condition.addTo(body);
+    new Call(gateway, Duration.ZERO, condition).writeOnce(path, body, Object.class);
   }
 
   private Lease hold(String path, Map<String, ?> body, Terms terms)
@@ -170,7 +166,7 @@ public final class Client {
 
   private Lease hold(String path, Map<String, ?> body, Duration wait, boolean autoRenew)
       throws TidelockException, InterruptedException {
-    Call call = new Call(gateway, wait);
+    Call call = new Call(gateway, wait, condition);
     Map<String, Object> fields = new HashMap<>(body);
     try {
       while (true) {
@@ -195,7 +191,7 @@ public final class Client {
   private Lease tryToHold(Call call, String path, Map<String, ?> body, boolean autoRenew)
       throws TidelockException, InterruptedException {
     long floor = tokens.floor();
-    Map<String, ?> request = withCondition(body);
+    Map<String, ?> request = body;
     if (path.equals("adopt") || path.equals("redeem")) {
       Unclaimed.Step step = call.beginSpending(path, request, floor);
       request = step.request().body();
@@ -204,11 +200,16 @@ public final class Client {
     Lease.Grant grant = call.writeOnce(path, request, Lease.Grant.class);
     while (grant.ticket() != null) {
       call.outlastAnyOutage(); // Only this call has the ticket, which keeps rivals out.
-      request = withCondition(Map.of("ticket", grant.ticket()));
+      request = Map.of("ticket", grant.ticket());
       call.moveOnTo(request);
       // A replayed answer may be old, so the pause counts from its request.
       Deadline poll = call.firstSent().plus(Duration.ofMillis(grant.retryAfterMs()));
-      Thread.sleep(Math.max(poll.left().toMillis(), 0) + 1);
+      try {
+        Thread.sleep(Math.max(poll.left().toMillis(), 0) + 1);
+      } catch (InterruptedException interrupt) {
+        call.sendUnawaited(); // The ticket then lasts a whole TTL, for the program's retry.
+        throw interrupt;
+      }
       grant = call.writeOnce(path, request, Lease.Grant.class);
     }
     Lease lease = new Lease(gateway, grant, call.firstSent());

@@ -10,10 +10,14 @@ import java.util.Set;
  * that asks for the same again goes on from the step at which the earlier one stopped.
  */
 final class Unclaimed {
+  /** The body has no condition, since a retry may come under another. */
   record Request(String path, Map<String, ?> body) {}
 
-  /** Belief counts from the first send of a key, whichever call made it. */
-  record Key(String text, Deadline firstSent) {}
+  /**
+   * Belief counts from the first send of a key, whichever call made it. Every send has the same
+   * condition, or null.
+   */
+  record Key(String text, Deadline firstSent, Condition condition) {}
 
   /** The key is null until it is sent. The floor is the client's from before the first call. */
   record Step(Request request, Key key, long tokenFloor) {}

@@ -1,0 +1,74 @@
+package tidelock
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestWaitsOutlastTheMomentBeforeARotatedKeyArrives(t *testing.T) {
+	holder, config := connect(t, patient(t)), patient(t)
+	config.KeyFile = filepath.Join(t.TempDir(), "key")
+	tidelock := func(words ...string) { must(exec.Command(os.Getenv("TIDELOCK_PROGRAM"), words...).Output()) }
+	tidelock("add-principal", "go-waiters", config.KeyFile, "--hold", t.Name())
+	c, member := connect(t, config), t.Name()+"/member"
+	held := must(holder.TryAcquireAll(ctx, []string{t.Name(), member}, forAnHour))
+	job := must(c.Acquire(ctx, t.Name()+"/job", forAnHour))
+	alone := later(func() (*Lease, error) { return c.Acquire(ctx, t.Name(), forAnHour) })
+	gang := later(func() (Gang, error) { return job.AcquireGang(ctx, []string{member}) })
+	for round := 0; round < 5; round++ {
+		tidelock("rotate-principal", "go-waiters", config.KeyFile, "--grace", "0s")
+		failsAs(t, must(c.Acquire(ctx, t.Name()+"/free", forAnHour)).Release(ctx), nil)
+	}
+	for _, lease := range held {
+		failsAs(t, lease.Release(ctx), nil)
+	}
+	must(alone())
+	must(gang())
+}
+
+func TestACancelledAdoptionProlongsItsTicket(t *testing.T) {
+	old, c := connect(t, patient(t)), connect(t, patient(t))
+	lease := must(old.Acquire(ctx, t.Name(), forAnHour))
+	impatient, cancel := context.WithCancel(ctx)
+	adoption := later(func() (*Lease, error) { return c.Adopt(impatient, lease.Handle(), Options{}) })
+	holder := func() Holder { return must(old.Get(ctx, t.Name())).Holders[0] }
+	eventually(t, func() bool { return holder().InTransfer && holder().Remaining < time.Hour-2*time.Second })
+	left := holder().Remaining
+	cancel()
+	failsAs(t, errOf(adoption()), ErrUnknown)
+	eventually(t, func() bool {
+		before := left
+		left = holder().Remaining
+		return left > before
+	})
+}
+
+func TestAPreemptorJoinsTheLineAgainThoughItsVictimWasReplaced(t *testing.T) {
+	runner, first, second := connect(t, patient(t)), connect(t, patient(t)), connect(t, patient(t))
+	victim := must(runner.Acquire(ctx, t.Name(), forAnHour))
+	sooner := later(func() (*Lease, error) { return first.Preempt(ctx, t.Name(), victim.Token(), forAnHour) })
+	awaitCounts(t, runner, 1, 1)
+	last := later(func() (*Lease, error) { return second.Preempt(ctx, t.Name(), victim.Token(), forAnHour) })
+	awaitCounts(t, runner, 1, 2)
+	failsAs(t, victim.Release(ctx), nil)
+	won := must(sooner())
+	endPlaceOf(t, second)
+	awaitCounts(t, runner, 1, 1)
+	failsAs(t, won.Renew(ctx, 0), nil)
+	failsAs(t, won.Release(ctx), nil)
+	must(last())
+}
+
+func TestASlowSyncLeavesWhatALaterOneNeeds(t *testing.T) {
+	m := must(connect(t, patient(t)).Mirror(ctx, t.Name()))
+	later := m.Revision() + 1<<40
+	m.mu.Lock()
+	m.needed = later
+	m.mu.Unlock()
+	must(m.Sync(ctx))
+	equal(t, locked(&m.mu, &m.needed), later)
+}

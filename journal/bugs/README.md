@@ -10,6 +10,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [run-without-a-namespace](run-without-a-namespace.md): the ways for work to outlive its lease, and why the reaper now traces the command.
 - [exit-codes-that-lied](exit-codes-that-lied.md): exit 0 with the output lost, and exit 3 after acting.
 - [exit-3-after-a-late-grant](exit-3-after-a-late-grant.md): "nothing was done" after a grant.
+- [the-bench-printed-text-under-json](the-bench-printed-text-under-json.md): three commands broke the rule of one object a line.
 - [wait-healthy-approved-old-proofs](wait-healthy-approved-old-proofs.md): it approved a link that had broken before it began.
 - [handles-at-the-quota](handles-at-the-quota.md): `renew` was refused as a newcomer, and the lease passed to a waiter.
 - [run-and-its-lease](run-and-its-lease.md): a release that was given up after a second, and exit 75 for a command that never ran.
@@ -61,6 +62,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [errors-kept-dropped-leases](errors-kept-dropped-leases.md): cycles in the tracebacks of Python kept them renewed.
 - [wrong-number-of-replicas](wrong-number-of-replicas.md): a client that worked under some leaders only.
 - [busy-go](busy-go.md): goroutines that compute delay a derived context's end, and starve the renewals.
+- [an-unrelated-doubt-kept-a-name](an-unrelated-doubt-kept-a-name.md): a closed generator kept its name for a TTL.
 - [busy-python](busy-python.md): threads that compute starved the renewals, which a child process now sends.
 - [a-burst-of-python-calls](a-burst-of-python-calls.md): a `gather` of 30,000 reads expired its own leases; one of 50,000 still does.
 - [a-block-outran-its-doubt](a-block-outran-its-doubt.md): a Python block could end as if it had never been in doubt.
@@ -161,6 +163,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [javas-waits-starved-its-renewals](javas-waits-starved-its-renewals.md): over TLS, a Java client's waits ended its leases.
 - [javas-steps-on-dead-connections](javas-steps-on-dead-connections.md): dead connections cost Java an adoption, a hand-off or a transfer.
 - [java-needed-every-lookup](java-needed-every-lookup.md): failing name lookups ended Java's leases.
+- [a-java-watch-kept-its-key](a-java-watch-kept-its-key.md): an open watch blocked the retirement of a cluster key.
 - [a-java-watch-failed-at-a-graces-end](a-java-watch-failed-at-a-graces-end.md): a Java watch failed when a rotated key's grace ended.
 - [a-full-heap-ended-a-java-client](a-full-heap-ended-a-java-client.md): a full heap ended a Java client for good.
 - [no-release-after-a-failed-hand-off](no-release-after-a-failed-hand-off.md): a lease that could not be passed on was not released.
@@ -363,6 +366,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Tests
 
+- [checks-excused-late-handovers](checks-excused-late-handovers.md): four checks allowed more than P8a does.
 - [review-of-keys](review-of-keys.md): each procedure for a stolen key, followed by a reader who did not write it.
 - [review-of-libraries](review-of-libraries.md): a second reading of the libraries' fixes, and of the tests that they changed.
 - [review-of-detector](review-of-detector.md): the same for the failure detector, against deb9149 in the simulator.

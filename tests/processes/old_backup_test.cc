@@ -5,6 +5,7 @@
 
 #include "processes/running.h"
 #include "seal/key_file.h"
+#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -67,6 +68,18 @@ TEST_F(OldBackup, IsRestoredWithItsPrincipalsWhoseKeysCanBeRotated) {
   ASSERT_THAT(patiently("add-principal admins " + first + ".new --admin job/"), Exits(0, ""));
   seal::write_key_file(first, to_text(seal::read_keyring(config.cluster_key).issue({2})));
   EXPECT_THAT(patiently("get job/1 --key " + first), Exits(2, "this key was revoked"));
+}
+
+TEST_F(OldBackup, AKeyThatNobodyHasGetsNoGrace) {
+  const std::string backup = folder.path() / "backup", key = folder.path() / "runners.key";
+  std::ofstream(backup, std::ios::binary) << absl::HexStringToBytes(kBackup);
+  std::ofstream(file) << format(config, file);
+  ASSERT_THAT(tidelock("restore " + backup), Exits(0, "restored"));
+  cluster.emplace(file, config, LocalCluster::Options{servers_program});
+
+  const std::string rotate = "rotate-principal runners " + key + " --timeout 60s";
+  ASSERT_THAT(tidelock(rotate), Exits(0, ""));
+  KNOWN_ISSUE(tidelock(rotate).exit == 0);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -16,7 +17,7 @@ var timelyPromises = []promise{
 		neverRevive, hideLease, hideHolder}},
 	{"P7 the floods were more than was served", floodsOverload, []forgery{serveWholeFlood}},
 	{"P8 a dead holder's lease passes on", leasesPassOn, []forgery{passLate, passBehindTheDead, passLateInFlood,
-		passLateAfterOutage, passNever}},
+		passLateInHarmlessFault, passLateAfterProxiesFailed, passNever}},
 	{"P6 but not while it believes", heirsWait, []forgery{passEarly}},
 }
 
@@ -25,6 +26,8 @@ const (
 	behindDeadWaiters = 4 * time.Second
 	// The probe asks every 5 ms. Of a gap between its answers, what exceeds this is an outage.
 	usualGap = 30 * time.Millisecond
+	// Slow disks or links make every call take up to this long, which is no outage.
+	slowGap = 500 * time.Millisecond
 )
 
 // How long after the dead holder's deadline its heir had the lease, and how much of that is excused
@@ -37,9 +40,12 @@ func lateness(h History, succession *Event) (late, outage time.Duration) {
 			return late, 0
 		}
 	}
-	last := succession.Sent
+	last, usual := succession.Sent, usualGap
+	if inflicted(h, "slow", succession) > 0 {
+		usual = slowGap
+	}
 	gapUntil := func(at int64) {
-		outage += time.Duration(later(0, at-last-int64(usualGap)))
+		outage += time.Duration(later(0, at-last-int64(usual)))
 		last = at
 	}
 	for _, e := range h {
@@ -48,15 +54,47 @@ func lateness(h History, succession *Event) (late, outage time.Duration) {
 		}
 	}
 	gapUntil(succession.Ended)
-	// Lease time is slow for as long as most proxies fail, even if the sequencers serve the probe.
-	inflicted := covered(h.where(func(e *Event) bool { return e.Outage }), succession.Sent, succession.Ended)
-	return late, time.Duration(later(int64(outage), int64(inflicted)))
+	return late, outage
+}
+
+// A broken promise that docs/known-issues.md describes.
+type knownIssue struct{ error }
+
+const proxiesIssues = `"A dead holder's lease can pass on many seconds late" and "After most frontends were down"`
+
+// The entries that explain a late handover, by a word of the fault's name. Each explains a delay
+// of up to the fault's length and `more`.
+var knownDelays = []struct {
+	fault, issue string
+	more         time.Duration
+}{
+	{"proxies", proxiesIssues, 1800 * time.Millisecond},
+	{"disks", `"While every sync takes over"`, 0},
+	{"network", `"While every link is slow"`, 0},
+	{"starve", `"In an overload, and in the backlog after an outage"`, 0},
+}
+
+// For how much of the succession the nemesis kept up an outage with that word in its name.
+func inflicted(h History, word string, succession *Event) time.Duration {
+	faults := h.where(func(e *Event) bool { return e.Outage && strings.Contains(e.Name, word) })
+	return covered(faults, succession.Sent, succession.Ended)
+}
+
+// The entry that explains this much delay beyond the promise's bound, or "".
+func issueBehind(h History, succession *Event, delay time.Duration) string {
+	for _, known := range knownDelays {
+		if length := inflicted(h, known.fault, succession); length > 0 && delay <= length+known.more {
+			return known.issue
+		}
+	}
+	return ""
 }
 
 func leasesPassOn(h History) error {
 	if len(h.all("succession")) == 0 {
 		return errors.New("no holder died")
 	}
+	var known []string
 	for _, succession := range h.all("succession") {
 		bound := soonAfterDeadline
 		if succession.WaiterCount > 0 {
@@ -65,9 +103,22 @@ func leasesPassOn(h History) error {
 		if succession.Token == 0 {
 			return broken("the live waiter never got the lease", succession)
 		}
-		if late, outage := lateness(h, succession); late > bound+outage {
-			return broken(fmt.Sprintf("it passed on after %v, with outages of %v", late, outage), succession)
+		late, outage := lateness(h, succession)
+		if late <= bound+outage {
+			continue
 		}
+		complaint := fmt.Sprintf("it passed on after %v, with outages of %v", late, outage)
+		issue := issueBehind(h, succession, late-bound)
+		if issue == "" {
+			return broken(complaint, succession)
+		}
+		known = append(known, complaint+": see "+issue)
+	}
+	if known != nil {
+		return knownIssue{errors.New(strings.Join(known, "\n  "))}
+	}
+	if len(h.where(func(e *Event) bool { return e.Name == "kill all proxies" })) > 0 {
+		return errors.New("a known issue is gone, so take it out of knownDelays: " + proxiesIssues)
 	}
 	return nil
 }
@@ -131,10 +182,18 @@ func passLateInFlood(h History) History {
 	return History{succession, {Op: "fault", Sent: succession.Sent, Ended: succession.Ended, Refused: &refused}}
 }
 
-func passLateAfterOutage(h History) History {
-	forged := forgedSuccession(h, 0, 1101*time.Millisecond)
+func passLateBeside(h History, fault string, late time.Duration) History {
+	forged := forgedSuccession(h, 0, late)
 	began := forged[0].Sent + 1
-	return forged.adding(Event{Op: "fault", Outage: true, Sent: began, Ended: began + int64(time.Second)})
+	return forged.adding(Event{Op: "fault", Name: fault, Outage: true, Sent: began, Ended: began + int64(time.Second)})
+}
+
+func passLateInHarmlessFault(h History) History {
+	return passLateBeside(h, "pause all replicas", 101*time.Millisecond)
+}
+
+func passLateAfterProxiesFailed(h History) History {
+	return passLateBeside(h, "pause all proxies", 2901*time.Millisecond)
 }
 
 func passNever(h History) History {

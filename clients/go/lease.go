@@ -51,6 +51,7 @@ type Lease struct {
 	detached bool
 	handOffs int           // Those that took effect, or may yet.
 	transfer chan struct{} // Closed when the latest Transfer has ended. Nil if there was none.
+	mayRetry bool          // The latest Transfer or HandOff failed, and a retry could still pass the lease on.
 	ending   Standing      // Empty until it is Lost or GivenUp.
 	cause    error         // Why the last spell ended. Nil while it is Held.
 	fence    *fence        // Nil unless one is up.
@@ -243,7 +244,8 @@ const (
 
 // Release gives the lease up. It is no longer safe from the moment of the call, whatever the result.
 // After Detach or HandOff it does nothing and fails as ErrInvalid, and it waits for a Transfer that
-// is under way. So it may always be deferred.
+// is under way. So it may always be deferred. If either call failed, but not as ErrRevoked, the lease is
+// kept for a retry. To release it anyway, pass Detach's handle to Client.Release.
 func (l *Lease) Release(ctx context.Context) error {
 	return l.giveUpBy(ctx, byRelease, func(ctx context.Context) error { return l.client.Release(ctx, l.handle) })
 }
@@ -274,9 +276,12 @@ func (l *Lease) giveUpBy(ctx context.Context, way disposal, call func(context.Co
 		return err
 	}
 	defer func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if way != byRelease {
+			l.mayRetry = err != nil && !isLoss(err)
+		}
 		if way == byHandOff && err != nil && !errors.Is(err, ErrUnknown) {
-			l.mu.Lock()
-			defer l.mu.Unlock()
 			l.handOffs--
 		}
 	}()
@@ -294,6 +299,12 @@ func (l *Lease) giveUpBy(ctx context.Context, way disposal, call func(context.Co
 		case <-ctx.Done():
 			return &Error{Code: ErrNotExecuted, Message: "nothing was done: a transfer of the lease is under way"}
 		}
+	}
+	l.mu.Lock()
+	mayRetry := l.mayRetry
+	l.mu.Unlock()
+	if way == byRelease && mayRetry {
+		return &Error{Code: ErrInvalid, Message: "nothing was done: the lease is kept for its successor; use its handle"}
 	}
 	return call(ctx)
 }

@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 using Machines = std::vector<std::string>;
 
-void say(const auto&... words) { (std::osyncstream(std::cout) << ... << words) << '\n'; }
+void say(const auto&... words) { (std::osyncstream(std::cout) << ... << words) << std::endl; }
 
 // It would be on another machine. The ticket is all that it needs, so that travels as text.
 void be_runner(const tidelock::ClientOptions& cluster, const std::string& job,

@@ -94,6 +94,15 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-gang-of-free-names-was-busy](a-gang-of-free-names-was-busy.md): a gang of free names was called busy.
 - [a-granted-gang-was-unknown-after-an-outage](a-granted-gang-was-unknown-after-an-outage.md): a granted gang was unknown after an outage.
 - [a-cancelled-adoption-was-released](a-cancelled-adoption-was-released.md): a cancelled adoption, redemption or transfer was released.
+- [gos-sync-lowered-its-target](gos-sync-lowered-its-target.md): one `Mirror.Sync` could delay another in Go.
+- [examples-that-hung-or-died](examples-that-hung-or-died.md): three examples hung or died.
+- [javas-adoption-under-a-new-term](javas-adoption-under-a-new-term.md): Java could not resume an adoption under a new condition.
+- [a-preemptor-behind-its-own-wait](a-preemptor-behind-its-own-wait.md): `preempt` was busy because its own client waited for the name.
+- [a-preemptor-with-a-token-lost-its-place](a-preemptor-with-a-token-lost-its-place.md): a preemptor that named a token could not join again.
+- [a-cancelled-adoption-lapsed-early](a-cancelled-adoption-lapsed-early.md): a cancelled adoption was kept for two thirds of a TTL.
+- [resign-during-an-adoption](resign-during-an-adoption.md): `resign` said that nobody leads during an adoption.
+- [a-rotation-ended-waits](a-rotation-ended-waits.md): a rotation with no grace ended waits.
+- [a-clean-up-undid-a-transfer](a-clean-up-undid-a-transfer.md): an automatic release undid a transfer or a hand-off.
 - [a-preemptor-met-its-cancelled-place](a-preemptor-met-its-cancelled-place.md): a preemptor met its own cancelled place.
 - [an-endless-wait-went-by-the-file](an-endless-wait-went-by-the-file.md): an endless wait went by the client's file.
 

@@ -12,8 +12,7 @@
  * earlier view, by a machine that has not promised the later one, could as well have come first.
  *
  * The assumption is that at most f disks have forgotten something and not been verified since. When
- * a group grows, its higher f applies once all of its voters have had the change. A group of three
- * has two voters in the middle of a replacement, and one disk may forget then too. */
+ * a group grows, its higher f applies once all of its voters have had the change. */
 
 mtype = { /* Flaws */
   ChangeBeforeUpheld, TwoVotersAtOnce, HalfIsMajority, LearnersVoteCounts, LearnersPromiseCounts,
@@ -21,7 +20,7 @@ mtype = { /* Flaws */
 };
 mtype = { /* Goals */
   GrowsToFive, ShrinksToThree, ChangeIsUndone, RefilledPlaceSaves, FourResumeAfterPowerCut,
-  OldCopyOfFormerGroup, ReplacesByWayOfTwo
+  OldCopyOfFormerGroup
 };
 mtype = { Verified, Unproven, Lost };
 
@@ -64,7 +63,6 @@ hidden byte r, count, best, group, next, verified, unproven, lost, suspect, save
 
 #define size(set)      (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
 #define tolerated(set) ((size(set) - 1) / 2)
-#define allowed(set)   max(tolerated(set), 1)
 #define majority(set)  ((size(set) + 2 - (FLAW == HalfIsMajority)) / 2)
 #define place(r)       min(r, LAST)
 #define started(v)     (v <= latest)
@@ -80,14 +78,13 @@ inline save() {
   assert(!saved_log_changed);
   probe(GrowsToFive, size(view[V].voters) == 5);
   probe(ShrinksToThree, size(view[V].voters) == 3);
-  probe(ReplacesByWayOfTwo, size(view[V - 1].voters) == 2 && has(view[V].voters, LAST));
   probe(ChangeIsUndone, view[V - 1].made_in == V - 1 && view[V].made_in == 0);
   probe(RefilledPlaceSaves, R == REPLICAS && has(view[V].voters, LAST));
   view[V].upheld = true;
   saved = (holds(V, saved) -> V : saved);
   if
   :: counted(V) == view[V].voters || FLAW == ToleratesMoreAtOnce ->
-     allowance = allowed(view[V].voters)
+     allowance = tolerated(view[V].voters)
   :: else
   fi
 }
@@ -155,12 +152,12 @@ inline count_promises() {
                    (chosen.last_normal >= view[chosen.log].made_in || FLAW == GroupFromCatchUp))
 
 /* Only the leader of an upheld view changes the members, in the view with which it renews that one.
- * It promotes only a learner that has voted there, unless the majority stays the same. */
+ * It promotes only a learner that has voted there. */
 #define before view[chosen.last_normal]
 #define may_change \
-  (!before.renewed && size(next) >= 2 && count <= allowed(next) && \
+  (!before.renewed && size(next) >= 3 && count <= tolerated(next) && \
    (chosen.last_normal == 1 || (before.upheld || FLAW == ChangeBeforeUpheld) && \
-                               ((next & ~before.voters & ~before.votes) == 0 || size(next) % 2 == 1)))
+                               (next & ~before.voters & ~before.votes) == 0))
 
 inline start_view() {
   printf("    View %d starts from the log of view %d, with the voters", V, chosen.log);
@@ -179,7 +176,7 @@ inline start_view() {
   /* A removal voids the place's generation, and the next view gives the new machine its own. */
   view[V].holder = (!REFILL || has(next, LAST) -> before.holder : (change == 0 -> REPLICAS : NOBODY));
   before.renewed = before.renewed || change != 0;
-  allowance = min(allowance, allowed(next));
+  allowance = min(allowance, tolerated(next));
   view[latest].votes = view[latest].votes & ~view[latest].voters;
   latest = V
 }

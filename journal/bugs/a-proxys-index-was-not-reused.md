@@ -11,7 +11,15 @@ An index whose last proxy the record does not name is still reused last. Release
 
 Logging the present proxy's address, and stopping every other, would have needed no history. It was rejected, since a proxy could then no longer move by a change of its file. An `id` in the file was too: both releases refuse that key.
 
-**What remains.** The record has the room that the list's 800 bytes leave, which is about 140 entries with IP addresses, and then drops its oldest.
+**Two flaws of that fix** (aa02cc4d) were found by an independent test of the operator's tools.
+
+- Whatever rewrote the last seat erased the record, and a removed proxy ran again: any change in a group founded with seven, a spare's replacement of replica 6, and the command of 0.3.0.
+  Now whoever edits seats stores the record last, and the leader refuses a list that drops it. Carrying it over was rejected: 0.3.0's command compares the logged list with its order, and would say that its change was not made.
+  `outdated_files.py seven`, `Resizing.AListThatDropsTheRecordOfProxiesIsRefused`.
+- A proxy with a reused index exited if a sequencer told it the list from before its addition. The file now gets the members' version when an index is reused, and so outranks that list. Release 0.2.0 refuses such a file. `outdated_files.py added-again`.
+
+**What remains.** By reading, 0.3.0's `accept-loss` still drops the record.
+The record has the room that the list's 800 bytes leave, which is about 140 entries with IP addresses, and then drops its oldest.
 Nor does it know an address that only the removed proxy's own file had. Such a proxy runs on if its index was reused, as in 0.3.0.
 
 **Cost.** The member list, which servers send each other every 100 ms, grows to 800 bytes at most.

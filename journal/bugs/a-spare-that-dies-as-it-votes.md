@@ -1,22 +1,22 @@
-# A group stopped if its spare died just after its promotion
+# A group stops if its spare dies just after its promotion (open)
 
 **Found by** a reading of the design; an independent test of upgrades then showed it on real processes.
 
 **How it showed.** One of three replicas was dead. Its spare became a voter, and died before it had removed that one. Two of four voters are no majority. A group of five with two dead stopped too.
 
-**Cause.** A replacement passed through the next even size, whose majority is larger.
+**Cause.** A replacement passes through the next even size, whose majority is larger.
 
-**Fix.** From cluster version 3 on, a replacement passes through the even size below. Once the spare has caught up, the leader removes the dead voter, and then promotes the spare.
-That promotion leaves the majority as it is, so the leader makes it even if the spare has died meanwhile. The group is then of its old size with one dead voter, which the next spare replaces as usual.
-If the dead replica has come back and keeps up, the old order is kept, since it tolerates a failure throughout.
+**Not fixed.** Swapping both in one entry is unsafe: with voters A, B and D, and the spare S, the majorities A and D, and B and S, do not meet.
 
-Swapping both in one entry was rejected as unsafe: with voters A, B and D, and the spare S, the majorities A and D, and B and S, do not meet.
-Waiting for the spare before the promotion was too: a dead spare would have left two voters for good, which no configuration file can list.
+032420f2 passed through the even size below: the leader removed the dead voter, and promoted the spare 100 ms later. That was undone, because an independent test put faults into those 100 ms of a group of three:
 
-**Cost.** A group of three has two voters for two failure timeouts (100 ms). If one of those fails just then, the group waits for that one, and the dead replica's return no longer helps. If its disk is lost, only `accept-loss` does.
-While the dead replica stays dead, that was so before. At cluster version 2 the bug remains, since a leader of 0.3.0 would not finish such a replacement. `Resizing.AtVersion2ASpareThatDies…` shows that.
+- After a power cut with every disk intact, the group never resumed by itself. A quorum of unproven disks allows for one old copy, so two voters are none.
+- The leader died and the old voter came back. That one exited as removed, and nothing served, though three verified replicas reached each other.
+- One disk was emptied and the old voter came back. Only `accept-loss` helped, which ends every lease.
 
-**Test.** `spares.py dies-as-it-votes`, `Resizing.ASpareThatDies…`, and the simulator's trial `replacing`. `spec/members.pml` now lets a group shrink to two voters, of which one disk may still forget.
+Keeping that order for groups of five was rejected too, since four voters tolerate one lost disk where two are promised. `Zones.SparesReplaceDeadReplicasAndKeepTheBalance` met that moment once: it killed the two voters of one zone, and the group stopped.
+The open bug costs only time: the group serves again once the spare or a dead replica is back.
 
-The trial's first run had 51 standstills in 579 seeds, and no wrong answer. Its operator wiped the spare again after the removal, and its nemesis destroyed disks in the moment described above.
-The trial now counts the replica that is being replaced as one lost disk. In 1,938 seeds there was then no standstill. Seed 888 took 164 ms from a lease in its first view, before any change of members.
+The simulator had warned of this. The trial `replacing` had 51 standstills in 579 seeds, and was then wrongly relaxed to count the replaced replica as a lost disk. It is strict again, and `spec/members.pml` again forbids two voters.
+
+**Test.** `spares.py dies-as-it-votes` and `Resizing.ASpareThatDiesAsItVotesStopsNothing` are expected to fail. `Resizing.AReplacementNeverShrinksTheGroup` guards the order.

@@ -9,6 +9,8 @@ And a spare whose replica had been removed while it was down ran on for ever, wh
 
 **Fix.** A spare with no data takes a place only once a replica with a log confirms it. A spare with data exits if the member that it joined as has left the group.
 
+At first a disk that counted as lost confirmed nothing, though it may have a log. An independent test showed that emptied spares then never started, so `accept-loss` lacked its majority. Any log now counts (`spares.py beside-a-lost-disk`).
+
 **Cost.** An emptied spare that is a member starts its replica only once another replica runs.
 
 **Test.** `spares.py starts-first` and `spares.py removed`.

@@ -89,6 +89,7 @@ Member MemberChange::add_frontend(Member::Role role, config::Sequencer frontend)
   // An earlier run may have made the change, and ended before it knew that.
   if (const std::optional added = find(role, frontend)) {
     if (!exists(*added, result_)) put_in_place(result_.proxies, added->index, frontend);
+    reuses_index_ = role == Member::Role::kProxy && proxies_.names_removed(added->index);
     check_result();
     return *added;
   }
@@ -96,6 +97,7 @@ Member MemberChange::add_frontend(Member::Role role, config::Sequencer frontend)
   const bool is_proxy = role == Member::Role::kProxy;
   const Member member = vacancy(role, is_proxy ? nopaxos::kMaxProxies : nopaxos::kMaxSequencers);
   if (is_proxy) {
+    reuses_index_ = (next_.removed_proxies & bit_of(member)) != 0;
     next_.proxies |= bit_of(member);
     next_.removed_proxies &= ~bit_of(member);
     proxies_.add(member.index, frontend);
@@ -133,12 +135,13 @@ void MemberChange::move_replica(std::uint8_t index) {
 
 void MemberChange::remove_replica(std::uint8_t index) {
   next_.group.learners[index] = false;
-  const bool votes = std::exchange(next_.group.voters[index], false);
-  if (votes) require_no_learner();
-  if (next_.group.size() < nopaxos::kMinReplicas) {
-    throw member_refusal("a group needs {} voters; add a replica first", nopaxos::kMinReplicas);
+  if (std::exchange(next_.group.voters[index], false)) {
+    require_no_learner();
+    if (next_.group.size() < nopaxos::kMinReplicas) {
+      throw member_refusal("a group needs {} voters; add a replica first", nopaxos::kMinReplicas);
+    }
+    require_no_objection();
   }
-  if (votes) require_no_objection();
   if (status_.leader() == index) {
     const auto succeeded = [&](const ClusterStatus& now) {
       return now.serving() && now.leader() != index;

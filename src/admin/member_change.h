@@ -31,6 +31,8 @@ class MemberChange {
 
   // The file's configuration, with the members as they are after the change.
   [[nodiscard]] const config::Config& result() const { return result_; }
+  // Whether the added proxy has an index that earlier member lists call removed.
+  [[nodiscard]] bool reuses_index() const { return reuses_index_; }
 
  private:
   [[nodiscard]] std::optional<Member> find(Member::Role role,
@@ -57,6 +59,7 @@ class MemberChange {
   nopaxos::Membership group_;  // Before the change.
   nopaxos::MemberList next_;   // Its version is the id of a new member.
   config::ProxyRecord proxies_{next_};
+  bool reuses_index_ = false;
 };
 
 }  // namespace tidelock::server

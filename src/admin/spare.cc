@@ -94,7 +94,9 @@ class SpareLookout {
     for (const std::optional<ReplicaReport>& report : status.replicas) {
       if (!report) continue;
       if (report->peers.members > config().members_version) return false;
-      one_has_a_log = one_has_a_log || report->status.standing.trust != nopaxos::Trust::kLost;
+      // A disk that counts as lost may still have the log from which `accept-loss` goes on.
+      one_has_a_log = one_has_a_log || report->status.end != nopaxos::Slot{} ||
+                      report->status.standing.trust != nopaxos::Trust::kLost;
     }
     const std::optional own = own_place();
     return one_has_a_log && own && status.group().has(own->index);
@@ -226,9 +228,8 @@ bool await_membership(SpareLookout& lookout, const Binding& binding) {
 }
 
 // The replaced replica goes even if it has come back, unless an operator has changed the replicas.
-// From cluster version 3 on, the leader has already removed one that stayed dead.
 void remove_replaced(const std::stop_token& stop, SpareLookout& lookout) {
-  bool had_work = lookout.members().group.learners[lookout.own_place().value().index];
+  bool had_work = false;
   bool done = false;
   const auto remove = [&](const ClusterStatus& status) {
     const std::optional own = lookout.own_place();

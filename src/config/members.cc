@@ -82,11 +82,10 @@ nopaxos::MemberList list_members(const Config& config) {
 
 nopaxos::MemberList seed_members(nopaxos::MemberList logged, const Config& config) {
   const nopaxos::MemberList listed = list_members(config);
+  const ProxyRecord record(logged);
   if (!logged.group.has_changed() || logged.version() < config.members_version) {
     logged.group = listed.group;
-    const Bytes record = logged.proxy_record();
     logged.replicas = listed.replicas;
-    logged.proxy_record() = record;
     logged.sequencers = listed.sequencers;
     logged.removed_proxies &= ~proxy_bits(config);
   }
@@ -94,6 +93,7 @@ nopaxos::MemberList seed_members(nopaxos::MemberList logged, const Config& confi
   seed_seats(logged.sequencers, listed.sequencers);
   logged.proxies |= proxy_bits(config) & ~logged.removed_proxies;
   logged.made_in = {};
+  record.store_in(logged);
   return logged;
 }
 

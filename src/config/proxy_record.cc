@@ -12,6 +12,8 @@ namespace {
 
 // An entry is one varint of at most four bytes: the hash, the index, and a bit for a removal.
 constexpr int kProxyHashBits = 21;
+// Stands for a record that has lost its last entry, since the leader refuses a list that drops it.
+constexpr std::uint64_t kNoProxyEntries = 0;
 
 std::uint32_t hash_of_addresses(const Proxy& proxy) {
   const std::string both = proxy.client_address.text() + ' ' + proxy.peer_address.text();
@@ -20,10 +22,11 @@ std::uint32_t hash_of_addresses(const Proxy& proxy) {
 
 }  // namespace
 
-ProxyRecord::ProxyRecord(const nopaxos::MemberList& list) {
+ProxyRecord::ProxyRecord(const nopaxos::MemberList& list)
+    : was_logged_(!list.proxy_record().empty()) {
   for (wire::Cursor in(list.proxy_record()); !in.rest().empty();) {
     const std::uint64_t word = in.varint();
-    if (!in.ok()) break;
+    if (!in.ok() || word == kNoProxyEntries) break;
     entries_.push_back({static_cast<std::uint8_t>(word / 2 % nopaxos::kMaxProxies), word % 2 == 1,
                         static_cast<std::uint32_t>(word / 2 / nopaxos::kMaxProxies)});
   }
@@ -57,6 +60,7 @@ void ProxyRecord::store_in(nopaxos::MemberList& list) const {
   Bytes& bytes = list.proxy_record();
   for (std::span kept(entries_);; kept = kept.subspan(1)) {
     bytes.clear();
+    if (kept.empty() && was_logged_) wire::put(bytes, kNoProxyEntries);
     for (const auto& [index, removed, hash] : kept) {
       wire::put(bytes, std::uint64_t{(hash * nopaxos::kMaxProxies + index) * 2 + removed});
     }

@@ -36,6 +36,7 @@ class ProxyRecord {
     friend bool operator==(const Entry&, const Entry&) = default;
   };
 
+  bool was_logged_;
   std::vector<Entry> entries_;  // The oldest is first.
 };
 

@@ -1,4 +1,5 @@
 """M3, M4, D39: the log decides who the members are, whatever the file of a command or a server says."""
+import json
 import signal
 import sys
 import time
@@ -81,6 +82,33 @@ def proxies() -> None:
     indexes += [machine.index for machine in (*gone, present)]
     codes = [machine.cli("proxy", machine.index, seconds=15).returncode for machine in gone] + [present.process.poll()]
     verdict(indexes == [1, 2, 3, 3, 3] and codes == [0, 0, None], f"the additions got the indexes {indexes}, and the last three exited {codes}")
+
+
+def seven() -> None:
+    """The record of proxies lies in the seat of replica 6, which here is a founder's."""
+    site = Site(replicas=7)
+    gone = site.desk.add("proxy")
+    site.desk.must("remove-proxy", gone.index)
+    reused = site.desk.add("proxy").index == gone.index
+    site.desk.add("sequencer")
+    code = gone.cli("proxy", gone.index, seconds=15).returncode
+    verdict(reused and code == 0, f"the index was reused: {reused}; the removed proxy exited {code}")
+
+
+def added_again() -> None:
+    """A sequencer that has not heard of the addition still tells the proxy that it is removed."""
+    site = Site()
+    proxy = site.desk.add("proxy")
+    site.desk.must("remove-proxy", 0)
+    time.sleep(0.5)
+    standby = 1 - json.loads(site.desk.must("status", "--json"))["sequencer"]
+    deaf, other = site.sequencers[standby], site.sequencers[1 - standby]
+    for sender, receiver in [(machine, deaf) for machine in site.servers()] + [(other, proxy)]:
+        shell(f"nft add rule inet lab input ip saddr {sender.host} ip daddr {receiver.host} drop")
+    site.desk.must("add-proxy", proxy.client_address, proxy.address)
+    need(proxy.copy_from(site.desk).start().says("event=listening"), "the proxy did not start")
+    time.sleep(2)
+    verdict(proxy.process.poll() is None, f"the proxy that was added again exited {proxy.process.poll()}")
 
 
 def moved_proxy() -> None:
@@ -250,4 +278,4 @@ def old_client_of_a_proxy() -> None:
 {"running-monitor": running_monitor, "shorter-names": shorter_names, "replaced-machine": replaced_machine,
  "old-client-of-a-proxy": old_client_of_a_proxy, "repeated": repeated, "moved-proxy": moved_proxy, "old-address": old_address,
  "commands": commands, "monitor": monitor, "addresses": addresses, "proxies": proxies, "removed": removed, "loss": loss,
- "lost-change": lost_change}[sys.argv[1]]()
+ "lost-change": lost_change, "seven": seven, "added-again": added_again}[sys.argv[1]]()

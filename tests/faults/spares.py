@@ -176,6 +176,34 @@ def starts_first() -> None:
     verdict(done, f"the spare that had started first stepped in: {done}")
 
 
+def beside_a_lost_disk() -> None:
+    """D38: two of three voters are spares, and lose their disks. The third disk is rolled back."""
+    site = Site(spares=2)
+    site.spares[1].stop()
+    site.replicas.pop(0).stop()
+    need(site.spares[0].says("replacement finished"), "the first spare did not step in")
+    site.replicas.pop(0).stop()
+    need(site.spares[1].start().says("replacement finished"), "the second spare did not step in")
+    last = site.replicas[0]
+    site.restart([last])
+    last.stop()
+    shell(f"cp -a {last.data} {last.folder}/image")
+    last.start()
+    site.desk.must("wait-healthy")
+    site.desk.must("acquire", "printer")
+    for machine in (last, *site.spares):
+        machine.stop()
+    shell(f"cp -a {last.folder}/image/. {last.data}")
+    for spare in site.spares:
+        spare.lose_disk()
+    for machine in (last, *site.spares):
+        machine.start()
+    started = within(20, lambda: all(spare.log.read_text().count("event=listening") == 2 for spare in site.spares))
+    if started:
+        site.accept_loss()
+    verdict(started, f"the emptied spares started their replicas: {started}")
+
+
 def before_zones() -> None:
     site = site_with_a_voting_spare()
     site.add_zones("abcbca")
@@ -213,4 +241,4 @@ def new_address_alone() -> None:
 {"before-zones": before_zones, "new-address": new_address, "new-address-alone": new_address_alone,
  "after-replace": after_replace, "after-zones": after_zones, "emptied": emptied, "former-machine": former_machine, "rotation": rotation,
  "silent": rotation_beside_a_silent_one, "down-for-a-rotation": down_for_a_rotation, "upgraded": upgraded, "can-roll-back": can_roll_back,
- "dies-as-it-votes": dies_as_it_votes, "removed": removed, "starts-first": starts_first}[sys.argv[1]]()
+ "dies-as-it-votes": dies_as_it_votes, "removed": removed, "starts-first": starts_first, "beside-a-lost-disk": beside_a_lost_disk}[sys.argv[1]]()

@@ -26,10 +26,7 @@ class Resizer {
   bool allows_damage_to(const ReplicaHost& replica) {
     std::erase_if(damaged_, [](const ReplicaHost* other) { return !other->has_forgotten(); });
     if (!saved_group(cluster_).has(replica.index())) return false;
-    // A replica that is being replaced counts as one lost disk.
-    const bool one_is_given_up = replaces() && saved_group(cluster_).learner();
-    const std::size_t others = damaged_.size() - damaged_.count(&replica) + one_is_given_up;
-    if (others >= (smallest_ - 1) / 2) return false;
+    if (!damaged_.contains(&replica) && damaged_.size() >= (smallest_ - 1) / 2) return false;
     damaged_.insert(&replica);
     return true;
   }
@@ -54,8 +51,7 @@ class Resizer {
     cluster_.world().timeline.after(random_.spread(1ms, 100ms), [this] { act(); });
     const nopaxos::Membership group = saved_group(cluster_);
     const std::optional<nopaxos::ReplicaIndex> learner = group.learner();
-    if (learner && std::exchange(recruited_in_, group.version) != group.version &&
-        !(replaces() && group.size() % 2 == 0)) {
+    if (learner && std::exchange(recruited_in_, group.version) != group.version) {
       start_recruit(
           cluster_, *learner,
           random_.one_of({Recruit::kEmptyDisk, Recruit::kOtherMachine, Recruit::kFormerDisk}));

@@ -224,34 +224,24 @@ TEST(Resizing, ARemovedMachineAndALaggardStartNoViewThoughItsPlaceHasBeenFilled)
   EXPECT_TRUE(still_held(cluster, held));
 }
 
-TEST(Resizing, ASpareThatDiesAtTheFirstChangeOfVotersStopsNothing) {
+// A smaller group would tolerate fewer lost disks, and two voters not even a power cut.
+TEST(Resizing, AReplacementNeverShrinksTheGroup) {
   for (const std::uint8_t size : {3, 5}) {
     Cluster cluster(founded_by(size));
     make_leader(cluster, 0);
-    const CallPtr held = hold_for_long(cluster, "printer");
     const nopaxos::ReplicaSet founders = saved_group(cluster).voters;
-    for (int dead = 1; dead <= size / 2; ++dead) cluster.replicas()[dead].crash();
+    cluster.replicas()[1].crash();
     cluster.run_for(200ms);
     ASSERT_EQ(order_addition(cluster, size, 1), std::nullopt);
     cluster.run_until("it is a learner", [&] { return saved_group(cluster).has(size); });
-    cluster.run_for(1s);
-    EXPECT_EQ(saved_group(cluster).voters, founders);  // The spare has not caught up.
-
     start_recruit(cluster, size, Recruit::kEmptyDisk);
     cluster.run_until("the voters change", [&] { return saved_group(cluster).voters != founders; });
-    cluster.replicas()[size].crash();
-    cluster.run_for(1s);
-    EXPECT_TRUE(saves_within_a_second(cluster));
-    EXPECT_EQ(saved_group(cluster).size(), size);  // So the next spare can begin.
-    EXPECT_FALSE(saved_group(cluster).has(1));
-    EXPECT_TRUE(still_held(cluster, held));
+    EXPECT_EQ(saved_group(cluster).size(), size + 1U);
   }
 }
 
-TEST(Resizing, AtVersion2ASpareThatDiesAsItVotesStopsNothing) {
-  Plan plan = founded_by(3);
-  plan.version = nopaxos::kVersion2;
-  Cluster cluster(plan);
+TEST(Resizing, ASpareThatDiesAsItVotesStopsNothing) {
+  Cluster cluster(founded_by(3));
   make_leader(cluster, 0);
   cluster.replicas()[1].crash();
   cluster.run_for(200ms);
@@ -261,6 +251,23 @@ TEST(Resizing, AtVersion2ASpareThatDiesAsItVotesStopsNothing) {
   cluster.run_until("it votes", [&] { return saved_group(cluster).voters[3]; });
   cluster.replicas()[3].crash();
   KNOWN_ISSUE(saves_within_a_second(cluster));
+}
+
+TEST(Resizing, AListThatDropsTheRecordOfProxiesIsRefused) {
+  Cluster cluster(founded_by(3));
+  make_leader(cluster, 0);
+  const auto order_record = [&](const Bytes& record) {
+    cluster.run_for(500ms);
+    nopaxos::ClusterConfig next = cluster.leader().replica().config();
+    ++next.number;
+    nopaxos::Membership& group = next.members.group = saved_group(cluster);
+    group.version = std::max(group.version.next(), {cluster.world().date().value});
+    next.members.proxy_record() = record;
+    return cluster.leader().reconfigure(next);
+  };
+  ASSERT_EQ(order_record("one"), std::nullopt);
+  EXPECT_EQ(order_record(""), nopaxos::ConfigRefusal::kUnsupported);
+  EXPECT_EQ(order_record("two"), std::nullopt);
 }
 
 void sweep_changes(std::string_view trial, std::uint64_t seeds) {

@@ -21,11 +21,13 @@ std::vector<leases::Principal> principals_or_none(const config::Config& config) 
 }
 
 // Release 0.2.0 refuses a [members] table, and its clients may share this file. So a file gets that
-// table only with the first change of its replicas or sequencers.
-std::optional<config::Path> rewrite_members(const Options& options, config::Config present) {
+// table only with the first change of its replicas or sequencers, or if it `needs_version`: a proxy
+// with a reused index would otherwise exit on hearing an earlier list.
+std::optional<config::Path> rewrite_members(const Options& options, config::Config present,
+                                            bool needs_version = false) {
   const nopaxos::MemberList in_file = list_members(options.load_config());
   const nopaxos::MemberList now = list_members(present);
-  if (!in_file.group.has_changed() && now.replicas == in_file.replicas &&
+  if (!needs_version && !in_file.group.has_changed() && now.replicas == in_file.replicas &&
       now.sequencers == in_file.sequencers) {
     present.members_version = {};
   }
@@ -33,9 +35,9 @@ std::optional<config::Path> rewrite_members(const Options& options, config::Conf
 }
 
 // The change is saved by now, so a file that cannot be written is no failure.
-std::string save_member_file(const Options& options, const config::Config& config) {
+std::string save_member_file(const Options& options, const server::MemberChange& change) {
   try {
-    const std::optional copy = rewrite_members(options, config);
+    const std::optional copy = rewrite_members(options, change.result(), change.reuses_index());
     return fmt::format("{} now lists the present members{}", options.config_file,
                        copy ? ", and its earlier text is kept in " + copy->string() : "");
   } catch (const std::runtime_error& error) {
@@ -44,12 +46,13 @@ std::string save_member_file(const Options& options, const config::Config& confi
   }
 }
 
-Exit answer_addition(const Options& options, Member member, const config::Config& config) {
+Exit answer_addition(const Options& options, Member member, const server::MemberChange& change) {
+  const config::Config& config = change.result();
   const std::uint64_t id = id_of(member, config).value;
   std::string text =
       fmt::format("added {}{}\n{}\ncopy that file and the cluster key to {}, and there run:\n",
                   member.name(), member.role == Member::Role::kReplica ? ", as a learner" : "",
-                  save_member_file(options, config), address_of(member, config).host());
+                  save_member_file(options, change), address_of(member, config).host());
   if (member.role == Member::Role::kReplica) {
     text += fmt::format(
         "  mkdir -p {}\n  tidelock {}\n"
@@ -172,7 +175,7 @@ struct AddReplica {
       server::MemberChange change(options.load_config(), principals_or_none);
       if (no_old_clients) change.assume_no_hidden_old_clients();
       const Member member = change.add_replica(replica);
-      return answer_addition(options, member, change.result());
+      return answer_addition(options, member, change);
     });
   }
 };
@@ -200,7 +203,7 @@ struct AddFrontend {
     return run_change(options, [&] {
       server::MemberChange change(options.load_config(), principals_or_none);
       const Member member = change.add_frontend(kRole, frontend);
-      return answer_addition(options, member, change.result());
+      return answer_addition(options, member, change);
     });
   }
 };
@@ -226,7 +229,7 @@ struct RemoveMember {
       change.remove(member);
       return answer(options, {{member.role_name(), index}},
                     fmt::format("removed {}, which now exits; turn off whatever restarts it\n{}",
-                                member.name(), save_member_file(options, change.result())));
+                                member.name(), save_member_file(options, change)));
     });
   }
 };

@@ -6,29 +6,6 @@
 #include "nopaxos/replica/replica.h"
 
 namespace tidelock::nopaxos {
-namespace {
-
-// The voter that a spare, which is still a learner, has come to replace. It may be gone already.
-std::optional<ReplicaIndex> outgoing_voter(const ClusterConfig& config) {
-  const std::optional<ReplicaIndex> learner = config.members.group.learner();
-  if (!learner || config.version < kVersion3) return std::nullopt;
-  return marked_in(config.members.replicas[*learner]);
-}
-
-MemberList without_voter(MemberList list, ReplicaIndex place) {
-  list.group.voters[place] = false;
-  list.replicas[place] = {++list.group.version};
-  return list;
-}
-
-MemberList with_learner_promoted(MemberList list, ReplicaIndex place) {
-  list.group.learners[place] = false;
-  list.group.voters[place] = true;
-  ++list.group.version;
-  return list;
-}
-
-}  // namespace
 
 NewsRank Replica::rank_of_saved_members() const {
   const Session& saved = ledger_.log().prefix(ledger_.sync_point()).session;
@@ -62,37 +39,29 @@ std::optional<ConfigRefusal> Replica::objection_to(const MemberList& next) const
   using enum ConfigRefusal;
   if (next == config().members) return std::nullopt;
   const Membership& present = context_.group;
-  const std::optional<ReplicaIndex> outgoing = outgoing_voter(config());
-  const bool makes_room = outgoing && next == without_voter(config().members, *outgoing);
   if (config().version == kVersion1 || next.version() <= present.version ||
-      !is_one_step(present, next.group) || next.group.size() + makes_room < kMinReplicas ||
+      !is_one_step(present, next.group) || next.group.size() < kMinReplicas ||
       !next.group.voters[context_.self]) {
     return kUnsupported;
   }
+  // Release 0.3.0's commands build the list from a file, which would let removed proxies run again.
+  if (next.proxy_record().empty() && !config().members.proxy_record().empty()) return kUnsupported;
   // Otherwise an earlier view's unsaved change could still win, with a majority apart from ours.
   if (!leader_->upheld()) return kUnderWay;
-  if (present.learner() && next.group.learner() && !makes_room) return kUnderWay;
+  if (present.learner() && next.group.learner()) return kUnderWay;
   if (!next.group.is_majority(leader_->caught_up())) return kNoMajority;
   return std::nullopt;
 }
 
-// A replacement never raises the majority beside a dead voter, or the spare's death would stop the
-// group. So that voter leaves first, once the spare has caught up. The promotion then leaves the
-// majority as it is, and need not wait for the spare again.
 void Replica::promote_learner() {
-  const Membership& group = context_.group;
-  const std::optional<ReplicaIndex> learner = group.learner();
-  if (!learner || !leader_->has_served_a_while()) return;
-  const ReplicaSet caught_up = leader_->caught_up();
-  const std::optional<ReplicaIndex> outgoing = outgoing_voter(config());
-  const bool raises_majority = group.size() % 2 == 1;
-  const bool has_made_room = outgoing && !group.voters[*outgoing] && !raises_majority;
-  if (!caught_up[*learner] && !has_made_room) return;
+  const std::optional<ReplicaIndex> learner = context_.group.learner();
+  if (!learner || !leader_->has_served_a_while() || !leader_->caught_up()[*learner]) return;
   ClusterConfig next = config();
   ++next.number;
-  next.members = raises_majority && outgoing && group.voters[*outgoing] && !caught_up[*outgoing]
-                     ? without_voter(next.members, *outgoing)
-                     : with_learner_promoted(next.members, *learner);
+  Membership& group = next.members.group;
+  group.learners[*learner] = false;
+  group.voters[*learner] = true;
+  ++group.version;
   std::ignore = reconfigure(next, context_.real_time);  // A later turn tries again.
 }
 
@@ -106,9 +75,7 @@ bool Replica::prepare_change(MemberList& next, StartView& start, const View& fol
   next.made_in = start.view;
   const std::optional<ReplicaIndex> learner = next.group.learner();
   // No disk has this generation, so the place's former holder is as good as empty.
-  if (learner && learner != present.group.learner()) {
-    start.generations[*learner] = Generation::draw(context_.entropy);
-  }
+  if (learner) start.generations[*learner] = Generation::draw(context_.entropy);
   return true;
 }
 

@@ -111,6 +111,20 @@ def added_again() -> None:
     verdict(proxy.process.poll() is None, f"the proxy that was added again exited {proxy.process.poll()}")
 
 
+def added_during_a_wait() -> None:
+    """D45: a replica is added, and not started, while `wait-healthy` waits for another."""
+    site = Site()
+    site.replicas[2].stop()
+    waiter = Machine().copy_from(site.desk)
+    waiting = waiter.spawn("wait-healthy")
+    need(waiter.says("replica 2"), "wait-healthy did not miss replica 2")
+    new = site.desk.add("replica")
+    site.replicas[2].start()
+    early = within(4, lambda: waiting.poll() is not None)
+    new.start()
+    verdict(not early and waiting.wait(60) == 0, f"wait-healthy ended before the new replica ran: {bool(early)}")
+
+
 def moved_proxy() -> None:
     """Only the proxy's own file has the addresses that it had when it was removed."""
     site = Site()
@@ -278,4 +292,4 @@ def old_client_of_a_proxy() -> None:
 {"running-monitor": running_monitor, "shorter-names": shorter_names, "replaced-machine": replaced_machine,
  "old-client-of-a-proxy": old_client_of_a_proxy, "repeated": repeated, "moved-proxy": moved_proxy, "old-address": old_address,
  "commands": commands, "monitor": monitor, "addresses": addresses, "proxies": proxies, "removed": removed, "loss": loss,
- "lost-change": lost_change, "seven": seven, "added-again": added_again}[sys.argv[1]]()
+ "lost-change": lost_change, "seven": seven, "added-again": added_again, "added-during-a-wait": added_during_a_wait}[sys.argv[1]]()

@@ -130,6 +130,11 @@ struct WaitHealthy {
 
   static std::optional<std::string> obstacle_in(const ClusterStatus& status,
                                                 const config::Config& config) {
+    for (std::uint8_t index = 0; index < nopaxos::kMaxReplicas; ++index) {
+      if (status.group().has(index) && !exists(server::replica_member(index), config)) {
+        return fmt::format("replica {} has just been added", index);
+      }
+    }
     for (const std::uint8_t index : status.indexes(server::Member::Role::kReplica)) {
       if (status.serving() && !status.could_lead(index)) return activity(status, index);
     }

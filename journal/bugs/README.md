@@ -304,11 +304,12 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-lost-change-that-came-back](a-lost-change-that-came-back.md): after `accept-loss`, a returning replica's list made the sequencers exit.
 - [commands-that-trusted-their-file](commands-that-trusted-their-file.md): `move-in`, `revoke`, `cordon` and the monitor failed with an outdated file.
 - [spares-with-old-news](spares-with-old-news.md): a spare missed new addresses and zones, and its note was lost or went stale.
-- [a-spare-that-dies-as-it-votes](a-spare-that-dies-as-it-votes.md): a replacement raised the majority for a moment.
+- [a-spare-that-dies-as-it-votes](a-spare-that-dies-as-it-votes.md): a replacement raises the majority for a moment (open).
 - [a-proxys-index-was-not-reused](a-proxys-index-was-not-reused.md): the log knew a proxy only by its index.
 - [a-repeated-addition-failed](a-repeated-addition-failed.md): only `add-replica` looked for an earlier run's work.
 - [a-slow-disk-delayed-an-exit](a-slow-disk-delayed-an-exit.md): three waits each had their own limit.
 - [spares-that-misjudged-their-place](spares-that-misjudged-their-place.md): a spare took an outdated file's word, and a removed one ran on.
+- [wait-healthy-missed-a-new-replica](wait-healthy-missed-a-new-replica.md): `wait-healthy` skipped a replica that was added while it waited.
 - [wrong-limits-hid-the-marker](wrong-limits-hid-the-marker.md): a failed first start left a blank marker.
 - [two-lost-beside-an-old-release](two-lost-beside-an-old-release.md): a replica of 0.2.0 resumed a group that needed `trust-disks`.
 - [an-old-watcher-dropped-a-holder](an-old-watcher-dropped-a-holder.md): a change that replaces its own token, in a watcher of 0.2.0.

@@ -17,7 +17,22 @@ Annals Annals::rewound() const {
 
 void Annals::begin_slot(Duration lease_time) { slot_before_ = std::exchange(now_, lease_time); }
 
-void Annals::on_write(const Operation& operation, const Result& result) {
+// A seat has no secret. So a client that adopts its own lease has shown the new one for its old
+// seat too, which a keep-alive from before the hand-off may still name.
+void Annals::on_write(const Write& write, const Result& result) {
+  on_operation(write.operation, result);
+  const auto* adopted = std::get_if<Adopted>(&result);
+  if (adopted == nullptr) return;
+  for (auto& [id, group] : groups_) {
+    if (id.first != write.client) continue;
+    for (auto& [seat, handle] : group.seats) {
+      if (handle.token != adopted->token) continue;
+      handle.secret = live(handle.token).secret.value_or(handle.secret);
+    }
+  }
+}
+
+void Annals::on_operation(const Operation& operation, const Result& result) {
   judge_turns(operation, result);
   on_schedulers_write(operation, result);
   const Overloaded note{

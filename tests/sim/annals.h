@@ -26,7 +26,7 @@ class Annals {
   void begin_slot(Duration lease_time);
   void on_config(const nopaxos::ClusterConfig& config) { version_ = config.version; }
   [[nodiscard]] nopaxos::ClusterVersion version() const { return version_; }
-  void on_write(const leases::Operation& operation, const leases::Result& result);  // Once each.
+  void on_write(const leases::Write& write, const leases::Result& result);  // Once each.
   // Every copy, since this works out for itself which may take effect.
   void on_keep_alive(const leases::KeepAlive& request, const leases::KeptAlive& answer);
   void on_lease(const leases::Lease& lease) const;  // As a read has shown it.
@@ -84,6 +84,7 @@ class Annals {
     std::map<leases::Token, leases::Revision> seen_to_expire;
   };
 
+  void on_operation(const leases::Operation& operation, const leases::Result& result);
   void begin(leases::Token token, Stake stake, leases::Token replaces = {});
   Stake& live(leases::Token token);
   Stake end(leases::Token token);

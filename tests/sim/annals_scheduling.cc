@@ -65,7 +65,7 @@ void Annals::on_conditional(const Conditional& conditional, const Result& result
   if (failed != nullptr && failed->reason != Failed::Reason::kConditionFailed) return;
   require(is_met == (failed == nullptr), "a write runs just when its condition is met",
           conditional);
-  if (is_met) return on_write(widen(conditional.operation), result);
+  if (is_met) return on_operation(widen(conditional.operation), result);
   probes_.hit("condition failed");
   if (const auto* confirm = std::get_if<Confirm>(&conditional.operation)) {
     reserved_.erase(confirm->place.token);

@@ -65,6 +65,25 @@ TEST(KeepAlives, FitTheShareOfARateThatUrgentFloodsFromManyAddressesLeave) {
   EXPECT_EQ(keeper.worst_standing(), Standing::kHeld);
 }
 
+// The seat was filled with the old secret, but its identity has shown the new one.
+TEST(KeepAlives, ALateOneRevivesNoBeliefOfAClientThatAdoptedItsOwnLease) {
+  Cluster cluster;
+  ClientHost& ada = cluster.add_client();
+  const CallPtr old = cluster.await(ada.acquire("printer", {.ttl = 3s, .auto_renew = true}));
+  cluster.run_for(2s);
+  Trap& keep_alive = cluster.trap(from(ada));
+  run_until_sprung(cluster, keep_alive);
+  ada.hand_off(old->holding());
+  const CallPtr adoption = ada.adopt(old->holding().handle(), {});
+  keep_alive.lift();  // Its next copy shares their datagram, and is executed after them.
+  ASSERT_TRUE(cluster.await(adoption)->granted());
+  EXPECT_EQ(adoption->holding().handle().token, old->holding().handle().token);
+  EXPECT_FALSE(ada.believes(*old));
+
+  cluster.run_for(3100ms);
+  EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
+}
+
 TEST(KeepAlives, ExpireNoLeaseHoweverSlowTheDisksAre) {
   for (const Duration sync : {120ms, 400ms, 1200ms}) {
     Cluster cluster;

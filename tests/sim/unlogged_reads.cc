@@ -61,7 +61,7 @@ UnloggedReads::Replay& UnloggedReads::replay_to(nopaxos::Slot slot) {
       }
       const leases::Write* write = execution.settled_write(result);
       if (write != nullptr && replay->writes.emplace(write->client, write->number).second) {
-        replay->annals.on_write(write->operation, result);
+        replay->annals.on_write(*write, result);
       }
     }
   }

@@ -139,3 +139,24 @@ A fourth reviewer, who wrote none of these, read them at 9dfb640, and the last f
 | `Disks.OnesThatInitMadeUnseen…` removes the markers before `init` | stricter | It first expects the new refusal. It then does what a reboot does, and keeps its old checks. |
 | `Api.ARenewalIsRefusedWhileATransfer…` keeps its first lease | as strict | Justified. That lease's release could hold back the transfer, which is the test's subject. No expectation changed. |
 | new: a scenario of rule 7 for the three libraries, and `Commands.APredecessorThatLacks…` | stricter | These were only read. The scenario pins the second to a millisecond. |
+
+## The changes after 159b9e2
+
+A fifth reviewer, who wrote none of these, read them at 54bd58e and did not run them. Tests that were only added are left out.
+
+| change | verdict | is it justified, and does it hide a defect? |
+|---|---|---|
+| both `Sweep.CallsEndInTimeThough…` are replaced by stories | **weaker** in seeds | The stories force one of the cases. But the six seeds also failed on any other violation, and two had been standstills. |
+| audit: only measured outages excuse a late handover | stricter, but **weaker** where proxies fail | There, a delay of 1.8 s more than the fault is now a known issue, and fails no run. Its forgery went from 1,101 to 2,901 ms. |
+| trials: `passesOnInTime` allows 100 ms and the measured outage, and not 4 s | stricter, but **weaker** in a long stall | Nothing but the wait of 40 s bounds the outage that is excused. |
+| `wait-healthy` first sleeps for a second, and `standby_*` still give it 3 s | **weaker** in timing, stricter in cases | It has 2 s to approve wrongly, and had 3. It is now also tried just after the fault. `healthyMeansSpare` has 4 s, and is as strict. |
+| `GangCounts.OneThatPassesToAnotherPrincipalAndBack…` waits 2 ms after each adoption | **weaker** in timing, stricter in its limit | The case that failed asked for the next gang at once. No test does now. |
+| `DeferredChanges.AMembersTransferHasItsDate…` has 40 members, and not one | stricter in cases, **weaker** in one check | It checks each tenure's length and the last date, but no longer the date that was wrong. A missing tenure would pass. |
+| `outdated_files.py proxies` wants an index to be reused | as strict, for a new rule | It records a regression: a removed proxy that had moved now runs on, and `moved-proxy` is expected to fail. |
+| the dead donor's first story, and its 550 leases, are back | stricter; one check is **weaker** than at first | Six more calls may show that it is no standstill, and not two. |
+| `Job.DoesNotStartUnderALeaseThatArrivesInDoubt` expects exit 4, and not 3 | as strict | Justified. The service made a grant, and 3 means that nothing was done (D22). The code is still exact, and the job must still not start. |
+| `Client.AReleaseThatCouldNotBeSent…` keeps its guests busy; `spec/members.pml` allows two voters | as strict, for new rules | The expectations are the same. The model allows more changes, and no fewer faults. |
+| Go's crowd is now two tests | stricter | The old case must pass. The one that is expected to fail still passes in silence if its bug does not show. |
+| bench: `known_late_expiries`; the fleets' `keeps_p8a` | as strict, and stricter | The old bounds stay. The count fails no run, and twenty scenarios are expected to miss P8a. |
+| the mirror's 1 s, the p99 of 20 ms, seed 45 of `Stranded.*`, the offer of `accept-loss`, an older cluster in `LeaseTime.CountsATenth…` | stricter | Each restores a check or a case. The failure timeout of 1 s in tests of real processes is not restored. |
+| the other expected failures that must now pass; scripts, trials and `GrowingFile.*` fail if their known issue is gone | stricter | Only a script or a trial that is expected to fail is run again. |

@@ -89,3 +89,21 @@ def test_a_greenlet_hears_of_doubt_whatever_was_patched(patch: str, descriptors:
     command = [sys.executable, "-Wignore", "-c", ODD_PATCHES[patch] + WATCHDOG, name]
     run = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert (run.returncode, run.stderr) == (0, "")
+
+
+OWN_THREAD = """
+import sys, threading, time, tidelock
+
+with tidelock.Client() as client:
+    [thread] = [each for each in threading.enumerate() if each.name == "tidelock"]
+    while (code := sys._current_frames()[thread.ident].f_code).co_name != "wait_in_own_thread":
+        assert "hub" not in code.co_filename, code
+        time.sleep(0.01)
+"""
+
+
+@pytest.mark.parametrize("patch", ["gevent-sockets", "eventlet-sockets"])
+def test_the_librarys_own_thread_runs_no_hub(patch: str) -> None:
+    command = [sys.executable, "-Wignore", "-c", ODD_PATCHES[patch] + OWN_THREAD]
+    run = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert (run.returncode, run.stderr) == (0, "")

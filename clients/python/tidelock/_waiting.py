@@ -43,6 +43,15 @@ def wait(call: Call, timeout: float = math.inf) -> bool:
     return True
 
 
+def wait_in_own_thread(call: Call) -> bool:
+    """A real daemon thread runs no greenlet: Python's exit would unwind that without the GIL."""
+    if _patcher_of("threading", "thread"):
+        return wait(call)
+    while not call.wait(math.inf):
+        pass
+    return True
+
+
 def _way_to_nap() -> Callable[[Call, float], bool]:
     library = _patcher_of("threading", "thread") or _patcher_of("socket", "socket")
     if library and (hub := _Hub.of_this_thread(library)).can_switch():

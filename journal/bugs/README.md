@@ -62,6 +62,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [errors-kept-dropped-leases](errors-kept-dropped-leases.md): cycles in the tracebacks of Python kept them renewed.
 - [wrong-number-of-replicas](wrong-number-of-replicas.md): a client that worked under some leaders only.
 - [busy-go](busy-go.md): goroutines that compute delay a derived context's end, and starve the renewals.
+- [a-hub-in-the-librarys-thread](a-hub-in-the-librarys-thread.md): a Python program with green sockets could crash as it exited.
 - [an-unrelated-doubt-kept-a-name](an-unrelated-doubt-kept-a-name.md): a closed generator kept its name for a TTL.
 - [busy-python](busy-python.md): threads that compute starved the renewals, which a child process now sends.
 - [a-burst-of-python-calls](a-burst-of-python-calls.md): a `gather` of 30,000 reads expired its own leases; one of 50,000 still does.
@@ -377,6 +378,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 ## Tests
 
 - [checks-excused-late-handovers](checks-excused-late-handovers.md): four checks allowed more than P8a does.
+- [two-false-alarms-of-the-simulator](two-false-alarms-of-the-simulator.md): two checks were stricter than their promises.
 - [review-of-keys](review-of-keys.md): each procedure for a stolen key, followed by a reader who did not write it.
 - [review-of-libraries](review-of-libraries.md): a second reading of the libraries' fixes, and of the tests that they changed.
 - [review-of-detector](review-of-detector.md): the same for the failure detector, against deb9149 in the simulator.

@@ -11,11 +11,11 @@ hook = sys.argv[1]
 shell(f"{nft} 'add table ip path; add chain ip path big {{ type filter hook {hook} priority 0; }}'")
 if not CONTROL:
     shell(f"{nft} add rule ip path big udp {'dport' if hook == 'output' else 'sport'} 7400 meta length gt 1200 drop")
-    if cluster.cli("wait-healthy", seconds=3).returncode == 0:
+    if cluster.cli("wait-healthy", seconds=4).returncode == 0:
         verdict(False, "wait-healthy approves just after the fault")
     if not cluster.keeps_finding("has no two-way link"):
         verdict(False, "status has no finding after 30 s")
-    if cluster.cli("wait-healthy", seconds=3).returncode == 0:
+    if cluster.cli("wait-healthy", seconds=4).returncode == 0:
         verdict(False, "wait-healthy approves")
 shell(f"{nft} delete table ip path")
 healthy = cluster.cli("wait-healthy", seconds=30)

@@ -10,11 +10,11 @@ shell(f"{nft} 'add table ip path'")
 if not CONTROL:
     shell(f"{nft} 'add chain ip path in {{ type filter hook input priority 0; }}; "
           f"add rule ip path in ip saddr {second.host} udp dport 7406 drop'")
-    if cluster.cli("wait-healthy", seconds=3).returncode == 0:
+    if cluster.cli("wait-healthy", seconds=4).returncode == 0:
         verdict(False, "wait-healthy approves just after the fault")
     if not cluster.keeps_finding("take a detour"):
         verdict(False, f"status has no finding after 30 s, and wait-healthy exits with {cluster.cli('wait-healthy', seconds=3).returncode}")
-    if cluster.cli("wait-healthy", seconds=3).returncode == 0:
+    if cluster.cli("wait-healthy", seconds=4).returncode == 0:
         verdict(False, "wait-healthy approves")
 shell(f"{nft} delete table ip path")
 healthy = cluster.cli("wait-healthy", seconds=30)

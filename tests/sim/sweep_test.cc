@@ -64,6 +64,16 @@ TEST(Sweep, ServiceGoesOnThroughRandomLastingFaults) {
   }
 }
 
+// Each of these has been slow, or has stood still. NeededDisk.* has the delays that remain.
+TEST(Sweep, SeedsThatWereSlowBreakNoOtherPromise) {
+  for (const std::uint64_t seed :
+       {9'400'154, 9'400'336, 61'001'196, 940'001'288, 940'003'630, 940'004'567}) {
+    const Sweep result = sweep(seed, 1, 1, 1, std::string(kMatrixTrial));
+    EXPECT_THAT(result.violations,
+                testing::Each(testing::Pair(seed, testing::HasSubstr("a call was slow"))));
+  }
+}
+
 TEST(Sweep, ASeedReplaysExactly) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     const Outcome first = run(Plan::draw(seed));

@@ -15,7 +15,7 @@ class PreVotes : public testing::Test, Network {
   }
   bool is_quorum_after(Incarnation process, Trust trust) {
     pre_vote.record(4, {.incarnation = process, .trust = trust});
-    return pre_vote.has_heard_a_quorum(Trust::kLost);
+    return pre_vote.has_heard_a_quorum({.trust = Trust::kLost});
   }
 
   Context context{.network = *this, .now_counting_suspend = [] { return Instant(); }};

@@ -142,7 +142,7 @@ A fourth reviewer, who wrote none of these, read them at 9dfb640, and the last f
 
 ## The changes after 159b9e2
 
-A fifth reviewer, who wrote none of these, read them at 54bd58e and did not run them. Tests that were only added are left out.
+A fifth reviewer, who wrote none of these, read them at 459f69b and did not run them. Tests that were only added are left out.
 
 | change | verdict | is it justified, and does it hide a defect? |
 |---|---|---|
@@ -160,3 +160,5 @@ A fifth reviewer, who wrote none of these, read them at 54bd58e and did not run 
 | bench: `known_late_expiries`; the fleets' `keeps_p8a` | as strict, and stricter | The old bounds stay. The count fails no run, and twenty scenarios are expected to miss P8a. |
 | the mirror's 1 s, the p99 of 20 ms, seed 45 of `Stranded.*`, the offer of `accept-loss`, an older cluster in `LeaseTime.CountsATenth…` | stricter | Each restores a check or a case. The failure timeout of 1 s in tests of real processes is not restored. |
 | the other expected failures that must now pass; scripts, trials and `GrowingFile.*` fail if their known issue is gone | stricter | Only a script or a trial that is expected to fail is run again. |
+| `Relayed.AReceiptTells…` fails its preemption by a condition | as strict, for a new rule | A replaced victim no longer fails it, as a new test shows. The receipt's checks are the same. |
+| `test_a_stopped_loop_wins_no_lease` lets the turn end before its rival asks | as strict | It is still expected to fail, and the rival no longer races the turn. |

@@ -142,7 +142,7 @@ A fourth reviewer, who wrote none of these, read them at 9dfb640, and the last f
 
 ## The changes after 159b9e2
 
-A fifth reviewer, who wrote none of these, read them at 459f69b and did not run them. Tests that were only added are left out.
+A fifth reviewer, who wrote none of these, read them at 3ffc7a6 and did not run them. Tests that were only added are left out.
 
 | change | verdict | is it justified, and does it hide a defect? |
 |---|---|---|
@@ -155,10 +155,12 @@ A fifth reviewer, who wrote none of these, read them at 459f69b and did not run 
 | `outdated_files.py proxies` wants an index to be reused | as strict, for a new rule | It records a regression: a removed proxy that had moved now runs on, and `moved-proxy` is expected to fail. |
 | the dead donor's first story, and its 550 leases, are back | stricter; one check is **weaker** than at first | Six more calls may show that it is no standstill, and not two. |
 | `Job.DoesNotStartUnderALeaseThatArrivesInDoubt` expects exit 4, and not 3 | as strict | Justified. The service made a grant, and 3 means that nothing was done (D22). The code is still exact, and the job must still not start. |
-| `Client.AReleaseThatCouldNotBeSent…` keeps its guests busy; `spec/members.pml` allows two voters | as strict, for new rules | The expectations are the same. The model allows more changes, and no fewer faults. |
+| `Client.AReleaseThatCouldNotBeSent…` keeps its guests busy | as strict, for a new rule | The expectations are the same. |
 | Go's crowd is now two tests | stricter | The old case must pass. The one that is expected to fail still passes in silence if its bug does not show. |
 | bench: `known_late_expiries`; the fleets' `keeps_p8a` | as strict, and stricter | The old bounds stay. The count fails no run, and twenty scenarios are expected to miss P8a. |
 | the mirror's 1 s, the p99 of 20 ms, seed 45 of `Stranded.*`, the offer of `accept-loss`, an older cluster in `LeaseTime.CountsATenth…` | stricter | Each restores a check or a case. The failure timeout of 1 s in tests of real processes is not restored. |
 | the other expected failures that must now pass; scripts, trials and `GrowingFile.*` fail if their known issue is gone | stricter | Only a script or a trial that is expected to fail is run again. |
 | `Relayed.AReceiptTells…` fails its preemption by a condition | as strict, for a new rule | A replaced victim no longer fails it, as a new test shows. The receipt's checks are the same. |
 | `test_a_stopped_loop_wins_no_lease` lets the turn end before its rival asks | as strict | It is still expected to fail, and the rival no longer races the turn. |
+| simulator: a save ends an outage after one loss of a large call, and not only after its second stamp | **weaker**, slightly | [Justified](bugs/two-false-alarms-of-the-simulator.md): slots must still be saved, and the bound is still 100 ms. The loss is not forgotten when its session ends. |
+| simulator: an adoption gives its new secret to the adopter's own seats | **weaker**, slightly | Justified by the rule for keep-alives. A renewal by any other client's seat still fails. |

@@ -33,8 +33,10 @@ Nobody but the adopter can renew the lease. The C++ and Go clients end the old b
 
 **Test.** `KeepAlives.ALateOneRevivesNoBelief…`, which failed under the old check.
 
-## Two seeds that were traced, and not fixed
+## Seeds that were not fixed
 
 - **35195236644815520** sends 1.97 datagrams a call as an outage of 60 s ends. Its frontends were 80% busy, and it passes at 50, 60 and 70%. So it is of [a known kind](failovers-in-overload.md#the-failing-seeds).
 - **6644 at 425e2e21** changes the leader though all disks are equally slow (D57). Each disk operation takes 200 ms, and segments have 4 KiB, so a write's time grows with its size. The leader waited 1.27 s for one write of 24 entries, while the followers' smaller writes took 0.4 s, and it resigned.
   A configuration cannot have segments under 64 KiB. The seed passes with those, but that changes the whole run, and so proves little.
+- **10448367662399889 at 159b9e2b** fails the check of 100 ms with 113, and passes at 1d11bfde. Slot 45 got empty results during a change of configuration, and lease time stopped 95 ms after slot 46 was answered.
+  So P5d seems to have held, but why the clock counted that answer is not known. Counting a configuration's slot as a lost large call did not mend it.

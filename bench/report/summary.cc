@@ -123,6 +123,13 @@ std::string describe_watchers(const Json& audiences) {
   return text;
 }
 
+std::string describe_known_delays(const Json& values) {
+  return fill(
+      "known issue {known_late_expiries} leases expired late while calls were served; see \"A "
+      "dead holder's lease can pass on many seconds late\" in docs/known-issues.md\n",
+      values);
+}
+
 }  // namespace
 
 std::string Report::summary() const {
@@ -170,12 +177,7 @@ std::string Report::summary() const {
       "checked     {records_checked} records: {violations} violations, {live_leases_lost} live "
       "leases lost; {preloads_seen_held} sampled preloads still held\n",
       values);
-  if (findings.known_late_expiries > 0) {
-    text += fill(
-        "known issue {known_late_expiries} leases expired late while calls were served; see \"A "
-        "dead holder's lease can pass on many seconds late\" in docs/known-issues.md\n",
-        values);
-  }
+  if (findings.known_late_expiries > 0) text += describe_known_delays(values);
   text += fill(values["least_belief_left_ms"].is_null()
                    ? "holders     none was watched, so no lapse could be seen\n"
                    : "holders     {beliefs_lapsed} beliefs lapsed among {holders_watched} leases; "

@@ -195,16 +195,18 @@ const leases::KeptAlive* Group::checked(const leases::Result& result) const {
   return sum == answer->sum ? answer : nullptr;
 }
 
+void Group::note_pause(const leases::KeptAlive& answer, Instant now) {
+  const bool yields = client_.connection().is_over_rate(now);
+  pause_ = std::max<Duration>(yields ? leases::kLongestWaitersPause : answer.pause,
+                              client_.settings().poll_interval);
+}
+
 void Group::on_answer(const leases::Result& result, Instant now) {
   for (const Named& each : named_) prefetch_occupant(each.seat);
   all_.note_answer(result, now);
   all_.note_delay(now - sent_at_);
   const leases::KeptAlive* answer = checked(result);
-  if (answer != nullptr) {
-    const bool yields = client_.connection().is_over_rate(now);
-    pause_ = std::max<Duration>(yields ? leases::kLongestWaitersPause : answer->pause,
-                                client_.settings().poll_interval);
-  }
+  if (answer != nullptr) note_pause(*answer, now);
   const auto reply_of = [&](leases::Result own) {
     return Reply{.outcome = Outcome::kDone,
                  .result = std::move(own),

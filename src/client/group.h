@@ -55,6 +55,7 @@ class Group {
   void send(Instant now);
   [[nodiscard]] Instant next_keep_alive(Instant now) const;
   void name(leases::Seat seat, leases::KeepAlive& request, Instant now);
+  void note_pause(const leases::KeptAlive& answer, Instant now);
   void on_answer(const leases::Result& result, Instant now);
   [[nodiscard]] const leases::KeptAlive* checked(const leases::Result& result) const;
   void move_to_earlier_groups();

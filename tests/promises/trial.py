@@ -152,7 +152,7 @@ class Trial:
         outage = sum(max(0, (after - before) / 1e9 - USUAL_GAP - 2 * call) for before, after in itertools.pairwise(moments))
         late = (passed - died) / 1e9 - 3
         print(f"a handover was {late:.3f} s late, with outages of {outage:.3f} s", flush=True)
-        self.expect("passesOnInTime", late <= 0.1 + 2 * call + outage, f"it passed on after {late:.3f} s, with outages of {outage:.3f} s")
+        self.expect("passesOnInTime", late <= min(4, 0.1 + 2 * call + outage), f"it passed on after {late:.3f} s, with outages of {outage:.3f} s")
 
     def bar(self, what, *words):
         """This command uses a key that is no longer in force. It is tried until the end, and must never succeed."""

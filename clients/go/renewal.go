@@ -50,11 +50,9 @@ func (s *session) tellFollowers(leader *task) {
 }
 
 // onRenewalDue promotes a renewal, but not while an urgent renewal of its lease is out. That one keeps
-// the lease. In an outage, more would only pile up at the frontend. Other upkeep lines up for its share.
+// the lease. In an outage, more would only pile up at the frontend.
 func (s *session) onRenewalDue(t *task) {
-	if op, renews := t.op.(renew); !renews {
-		t.urgentAt, s.share.waiting = never, append(s.share.waiting, t)
-	} else if s.window.hasUrgentRenewal(op.Lease) {
+	if s.window.hasUrgentRenewal(t.op.(renew).Lease) {
 		t.urgentAt = s.now.Add(maxDeferral)
 	} else if t.urgentAt = never; t.stage == stageFollowing {
 		t.urgent = true

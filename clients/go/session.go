@@ -24,7 +24,6 @@ type session struct {
 	leaving    map[string]int  // For each name, the tasks that are taking a place out of its line.
 	spending   map[Handle]int  // The adoptions, redemptions and transfers that may yet take effect.
 	unclaimed  unclaimed
-	share      upkeepShare
 
 	registration *registration // Nil unless one has been sent, and has given no identity yet.
 	identity     *identity     // Nil while it has none.
@@ -79,9 +78,6 @@ func (s *session) submit(t *task) {
 	t.session, t.timer.owner, t.expiresAt = s, t, s.now.Add(s.config.RetryFor)
 	if t.releases() {
 		t.expiresAt = t.expiresAt.Add(s.config.ResolveFor)
-	}
-	if patience := patienceOf(t.op); patience != 0 && !t.urgent {
-		t.urgentAt = s.now.Add(patience)
 	}
 	s.count(t, 1)
 	if len(t.body) > maxRequest-longestWriteHeader {
@@ -160,7 +156,6 @@ func (s *session) advance() Instant {
 
 func (s *session) letOut() {
 	w := &s.window
-	s.fillShare()
 	for w.urgent.Len() > 0 && w.taken < maxInFlight+w.widening {
 		s.start(w.letOutUrgent())
 	}

@@ -90,6 +90,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-preemptor-in-its-own-way](a-preemptor-in-its-own-way.md): `preempt` was busy because of its caller's cancelled wait.
 - [a-ticket-given-back](a-ticket-given-back.md): a gateway released an adopter's ticket.
 - [upkeep-behind-a-backlog](upkeep-behind-a-backlog.md): a backlog cost gangs their places, and let rivals into adoptions.
+- [a-refused-stream-held-up-renewals](a-refused-stream-held-up-renewals.md): at `--max-results`, long answers delayed renewals by hand.
+- [large-holders-fell-back-to-plain-renewals](large-holders-fell-back-to-plain-renewals.md): they lost leases when groups or a right ran out.
 - [go-called-silence-busy](go-called-silence-busy.md): Go said that a gang of unused names was busy.
 - [a-shielded-wait-for-lost-its-late-job](a-shielded-wait-for-lost-its-late-job.md): a Python clean-up job under a shielded `wait_for` never ran.
 - [a-gang-of-free-names-was-busy](a-gang-of-free-names-was-busy.md): a gang of free names was called busy.

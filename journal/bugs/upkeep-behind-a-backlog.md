@@ -8,11 +8,10 @@
 
 **A fix that was undone.** 7be7def6 made them all urgent. At a rate of 100, an independent test then saw renewals take 2.3 s beside 200 waiting gangs, and 1.5 s beside 1,500 hand-offs, where they had taken 0.1 s.
 
-**Fix.** An adopter's polls are urgent. Any other write without which something lapses has a patience: 100 ms for hand-offs, transfers, adoptions and redemptions, and 500 ms for a gang's steps.
-After that it lines up for a share of 16 units of work, within which it is urgent. C++ and Go have the same rule, and the gateway uses that of C++.
-In a first version, 200 gangs then took a whole rate of 100, and a read timed out. So each promotion takes one starved ordinary request along.
+**A second fix that was undone.** In 436eb9a4 such a write became urgent after 100 or 500 ms, within a share of 16 units of work for each connection.
+But many connections have many shares, and one step of any cost passed. At a rate of 200, an independent test had 16 clients ask for gangs of 1,024 names, and a holder with their key lost all 20 of its leases.
+That is worse than the bug. A fix needs a rank between ordinary calls and renewals, at the frontend.
 
-**Cost.** Nothing is sent differently while writes are answered within their patience. Over a rate, a renewal by hand can wait until the share is paid for.
-At a rate of 100, it took up to 0.18 s beside those gangs or hand-offs, and up to 0.9 s beside 1,500 adopters' polls.
+**What is fixed.** An adopter's polls are urgent.
 
-**Tests.** `BehindABacklog.*`, `Successors.WhatKeepsATicketIsUrgent`, and Go's `TestAGangAndAHandOffPassABacklog` and `TestWhatKeepsATicketIsUrgent`.
+**Tests.** `BehindABacklog.*`, of which three are expected to fail; `crowd_beside_a_holder.py`; `Successors.WhatKeepsATicketIsUrgent`, and Go's `TestWhatKeepsATicketIsUrgent`.

@@ -5,9 +5,6 @@
 namespace tidelock::leases {
 namespace {
 
-constexpr Millis kPassingPatience = 100ms;
-constexpr Millis kGangPatience = 500ms;  // A gang polls again and again, so it is promoted later.
-
 // It has no default, so a new operation does not compile until it is classified.
 struct TraitsOf {
   using enum Traits::Purpose;
@@ -18,27 +15,15 @@ struct TraitsOf {
   Traits operator()(const Renew& renew) const { return {kKeeps, renew.lease}; }
   Traits operator()(const Confirm& confirm) const { return {kKeeps, confirm.place}; }
 
-  Traits operator()(const Redeem& redeem) const {
-    return {kTakesOver, redeem.ticket, kPassingPatience};
-  }
-  Traits operator()(const Adopt& adopt) const {
-    return {kTakesOver, adopt.handle, kPassingPatience};
-  }
+  Traits operator()(const Redeem& redeem) const { return {kTakesOver, redeem.ticket}; }
+  Traits operator()(const Adopt& adopt) const { return {kTakesOver, adopt.handle}; }
 
   Traits operator()(const Release& release) const { return {kGivesUp, release.handle}; }
-  Traits operator()(const Transfer& transfer) const {
-    return {kGivesUp, transfer.lease, kPassingPatience};
-  }
-  Traits operator()(const HandOff& hand_off) const {
-    return {kGivesUp, hand_off.lease, kPassingPatience};
-  }
+  Traits operator()(const Transfer& transfer) const { return {kGivesUp, transfer.lease}; }
+  Traits operator()(const HandOff& hand_off) const { return {kGivesUp, hand_off.lease}; }
 
   Traits operator()(const SetValue& set) const { return {kNewWork, set.lease}; }
-  Traits operator()(const GangStep& step) const {
-    const bool continues = std::holds_alternative<GangStep::Add>(step.step) ||
-                           std::holds_alternative<GangStep::Confirm>(step.step);
-    return {kNewWork, step.lease, continues ? std::optional(kGangPatience) : std::nullopt};
-  }
+  Traits operator()(const GangStep& step) const { return {kNewWork, step.lease}; }
 
   Traits operator()(const Acquire&) const { return {}; }
   Traits operator()(const AcquireAll&) const { return {}; }

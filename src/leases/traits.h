@@ -21,9 +21,6 @@ struct Traits {
 
   Purpose purpose = Purpose::kNewWork;
   std::optional<Handle> handle;  // The one that the operation presents.
-  // How long it stays an ordinary write, if a lease, a ticket or a gang's places would lapse while
-  // it waited behind a backlog.
-  std::optional<Millis> patience;
 };
 
 // A Relay or a Conditional has the traits of the operation that it wraps.

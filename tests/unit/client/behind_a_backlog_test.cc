@@ -26,7 +26,7 @@ struct BehindABacklog : ::testing::Test {
                         .on_failure = [](const Reply&) {}};
     std::make_shared<GangCall>(ada.client, std::move(port))->acquire(request, world.now);
   }
-  void expect_gang_to_stay_first(const std::function<void()>& delay) {
+  bool gang_stays_first(const std::function<void()>& delay) {
     const auto machine = bob.hold("machine", 1min);
     wait_as_gang(*ada.hold("job", 1min), "machine");
     world.run_for(200ms);
@@ -36,7 +36,7 @@ struct BehindABacklog : ::testing::Test {
     world.run_for(8s);
     machine->release(world.now, {});
     world.run_for(4s);
-    EXPECT_FALSE(*rival);
+    return !*rival;
   }
   Duration longest_renewal(const Holding& lease) {
     Duration longest{};
@@ -55,11 +55,11 @@ struct BehindABacklog : ::testing::Test {
 };
 
 TEST_F(BehindABacklog, AGangKeepsItsPlaces) {
-  expect_gang_to_stay_first([&] { begin_backlog(); });
+  KNOWN_ISSUE(gang_stays_first([&] { begin_backlog(); }));
 }
 
 TEST_F(BehindABacklog, OfOtherClientsAGangKeepsItsPlaces) {
-  expect_gang_to_stay_first([&] { world.ordinary_calls_wait = 4s; });
+  KNOWN_ISSUE(gang_stays_first([&] { world.ordinary_calls_wait = 4s; }));
 }
 
 TEST_F(BehindABacklog, ALeaseIsPassedOnBeforeItExpires) {
@@ -68,12 +68,28 @@ TEST_F(BehindABacklog, ALeaseIsPassedOnBeforeItExpires) {
   begin_backlog();
   const auto hand_off = ada.write(leases::HandOff{first->handle()});
   const Reply ticket = world.await(ada.write(leases::Transfer{second->handle(), {5}}));
-  ASSERT_TRUE(ticket.as<leases::Transferred>());
   world.await(hand_off);
-  const auto adoption = ada.write(leases::Adopt{first->handle(), {6}});
-  const leases::Redeem redeem{{ticket.as<leases::Transferred>()->ticket, {5}}, {7}, 1s};
-  EXPECT_TRUE(world.await(ada.write(redeem)).as<leases::Granted>());
-  EXPECT_TRUE(world.await(adoption).as<leases::Adopted>());
+  const auto both_are_taken_over = [&] {
+    const auto adoption = ada.write(leases::Adopt{first->handle(), {6}});
+    const leases::Redeem redeem{{ticket.as<leases::Transferred>()->ticket, {5}}, {7}, 1s};
+    return world.await(ada.write(redeem)).as<leases::Granted>() != nullptr &&
+           world.await(adoption).as<leases::Adopted>() != nullptr;
+  };
+  KNOWN_ISSUE(ticket.as<leases::Transferred>() != nullptr && both_are_taken_over());
+}
+
+// However few each client made urgent, those of many clients would hold up another's renewals.
+TEST_F(BehindABacklog, GangsAndHandOffsNeverRankWithRenewals) {
+  const auto machine = bob.hold("machine", 1min);
+  const auto passed = ada.hold("passed", 1min);
+  wait_as_gang(*ada.hold("job", 1min), "machine");
+  world.run_for(200ms);
+  world.ordinary_calls_wait = 4s;
+  ada.calls = {};
+  passed->hand_off(world.now, {});
+  world.run_for(3s);
+  EXPECT_GE(ada.calls.ordinary.size(), 2);
+  EXPECT_EQ(ada.calls.urgent.size(), 0);
 }
 
 TEST_F(BehindABacklog, OfHandOffsARenewalIsPrompt) {

@@ -12,6 +12,6 @@
 But many connections have many shares, and one step of any cost passed. At a rate of 200, an independent test had 16 clients ask for gangs of 1,024 names, and a holder with their key lost all 20 of its leases.
 That is worse than the bug. A fix needs a rank between ordinary calls and renewals, at the frontend.
 
-**What is fixed.** An adopter's polls are urgent.
+**What is fixed.** An adopter's polls are urgent. That has the same flaw at a larger scale: 1,600 pending adoptions at that rate cost the holder its leases.
 
-**Tests.** `BehindABacklog.*`, of which three are expected to fail; `crowd_beside_a_holder.py`; `Successors.WhatKeepsATicketIsUrgent`, and Go's `TestWhatKeepsATicketIsUrgent`.
+**Tests.** `BehindABacklog.*`, of which two are expected to fail; `crowd_beside_a_holder.py`; `Successors.WhatKeepsATicketIsUrgent`, and Go's `TestWhatKeepsATicketIsUrgent`.

@@ -23,7 +23,7 @@ async def crowd_in(client: tidelock.AsyncClient, job: tidelock.AsyncLease, delay
     elif CASE == "adoptions":
         await client.adopt(job.detach())
     else:
-        await job.acquire_gang(["taken", *(f"{job.name}/{number}" for number in range(GANG_SIZE - 1))], wait=100)
+        await job.acquire_gang(["taken", *(f"{job.token}/{number}" for number in range(GANG_SIZE - 1))], wait=100)
 
 
 async def main() -> None:

@@ -12,10 +12,14 @@ from running import eventually
 class UnderFaults(WithGateway):
     def take(self, name):
         key = new_key()
-        return eventually(lambda: (got := self.call("acquire", key, name=name, ttl_ms=LONG)).status == 200 and got)
+        return eventually(
+            lambda: (got := self.call("acquire", key, name=name, ttl_ms=LONG)).status == 200 and got
+        )
 
     def release(self, lease):
-        eventually(lambda: self.call("release", handle=lease["handle"]).get("code") in (None, "gone"))
+        eventually(
+            lambda: self.call("release", handle=lease["handle"]).get("code") in (None, "gone")
+        )
 
     def write(self, stop):
         """It keeps every third lease, so that a copy has something to get wrong."""
@@ -40,14 +44,18 @@ class UnderFaults(WithGateway):
     def resume(self, revision):
         def attempt():
             events = self.gateway.events({"Last-Event-ID": revision}, prefix="w/")
-            with contextlib.suppress(OSError, http.client.HTTPException, StopIteration, AssertionError):
+            with contextlib.suppress(
+                OSError, http.client.HTTPException, StopIteration, AssertionError
+            ):
                 return itertools.chain([next(events)], events)
 
         return eventually(attempt)
 
     def await_writes(self):
         count = len(self.written)
-        eventually(lambda: len(self.written) > count + 30 or (self.writer.done() and self.writer.result()))
+        eventually(
+            lambda: len(self.written) > count + 30 or (self.writer.done() and self.writer.result())
+        )
 
     def test_a_watch_and_a_copy_are_exact(self):
         self.written, stop = [], threading.Event()
@@ -65,7 +73,10 @@ class UnderFaults(WithGateway):
 
         for role, key in (("replicas", "leader"), ("sequencers", "sequencer")):
             self.await_writes()
-            self.kill(eventually(lambda key=key: (now := self.status())[key] is not None and now)[key], role=role)
+            self.kill(
+                eventually(lambda key=key: (now := self.status())[key] is not None and now)[key],
+                role=role,
+            )
             self.await_writes()
             doomed, (process, self.gateway) = process, self.start_gateway()
             doomed.kill()
@@ -73,7 +84,9 @@ class UnderFaults(WithGateway):
         stop.set()
         self.writer.result(60)
 
-        changes = [(event["kind"], event["token"]) for event in watcher.result(60) if "kind" in event]
+        changes = [
+            (event["kind"], event["token"]) for event in watcher.result(60) if "kind" in event
+        ]
         self.assertEqual(changes, self.written)
         for event in copier.result(60):
             if "kind" in event:

@@ -1,5 +1,6 @@
 // Writes without which a lease, a ticket or a gang's places lapse, behind a backlog.
 #include "client/gang_call.h"
+#include "support/known_issue.h"
 #include "unit/client/world.h"
 
 namespace tidelock::client {
@@ -59,7 +60,7 @@ TEST_F(BehindABacklog, AGangKeepsItsPlaces) {
 }
 
 TEST_F(BehindABacklog, OfOtherClientsAGangKeepsItsPlaces) {
-  KNOWN_ISSUE(gang_stays_first([&] { world.ordinary_calls_wait = 4s; }));
+  EXPECT_TRUE(gang_stays_first([&] { world.ordinary_calls_wait = 4s; }));
 }
 
 TEST_F(BehindABacklog, ALeaseIsPassedOnBeforeItExpires) {
@@ -81,15 +82,17 @@ TEST_F(BehindABacklog, ALeaseIsPassedOnBeforeItExpires) {
 // However few each client made urgent, those of many clients would hold up another's renewals.
 TEST_F(BehindABacklog, GangsAndHandOffsNeverRankWithRenewals) {
   const auto machine = bob.hold("machine", 1min);
-  const auto passed = ada.hold("passed", 1min);
+  const auto passed = bob.hold("passed", 1min);
   wait_as_gang(*ada.hold("job", 1min), "machine");
   world.run_for(200ms);
   world.ordinary_calls_wait = 4s;
-  ada.calls = {};
+  ada.calls = bob.calls = {};
   passed->hand_off(world.now, {});
   world.run_for(3s);
-  EXPECT_GE(ada.calls.ordinary.size(), 2);
-  EXPECT_EQ(ada.calls.urgent.size(), 0);
+  for (const World::User* user : {&ada, &bob}) {
+    EXPECT_GE(user->calls.ordinary.size(), 1);
+    EXPECT_EQ(user->calls.urgent.size(), 0);
+  }
 }
 
 TEST_F(BehindABacklog, OfHandOffsARenewalIsPrompt) {

@@ -15,3 +15,4 @@ That is worse than the bug. A fix needs a rank between ordinary calls and renewa
 **What is fixed.** An adopter's polls are urgent. That has the same flaw at a larger scale: 1,600 pending adoptions at that rate cost the holder its leases.
 
 **Tests.** `BehindABacklog.*`, of which two are expected to fail; `crowd_beside_a_holder.py`; `Successors.WhatKeepsATicketIsUrgent`, and Go's `TestWhatKeepsATicketIsUrgent`.
+The script's other three crowds measure real time, so `make promises` runs them. With twenty clusters at once beside the simulator's sweeps, 4 of their 40 runs had lapses. Those were not traced.

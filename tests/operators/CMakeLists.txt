@@ -1,6 +1,6 @@
 # Debian's own Python, which is the one that has its python3-selenium.
 foreach(subject access audit elections exit_codes files hardening holders json mistakes mounts page prometheus
-                proxies ranges room run_signals searches status trail_gaps visitors)
+                proxies ranges run_signals searches status trail_gaps visitors)
   add_test(NAME operators.${subject} COMMAND ${apart} /usr/bin/python3 -B -m unittest ${subject}_test
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(operators.${subject} PROPERTIES LABELS operators
@@ -9,8 +9,9 @@ foreach(subject access audit elections exit_codes files hardening holders json m
 endforeach()
 # These need Chromium and Prometheus, which `make test` does not install.
 set_tests_properties(operators.page operators.prometheus PROPERTIES LABELS "operators;dashboards")
+# Not under a sanitizer: two need the Python library, and `room` would measure the sanitizer's memory.
 if(TARGET tidelock_python)
-  foreach(subject released_programs scheduling)
+  foreach(subject released_programs room scheduling)
     add_test(NAME operators.${subject} COMMAND ${apart} /usr/bin/python3 -B -m unittest ${subject}_test
              WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
     set_tests_properties(operators.${subject} PROPERTIES LABELS operators

@@ -27,8 +27,7 @@ class Filled(Running):
 class Backups(Filled):
     def peak_memory(self, *words):
         def attempt():
-            environment = self.environment | {"ASAN_OPTIONS": "quarantine_size_mb=0"}
-            with subprocess.Popen([PROGRAM, *words], env=environment, cwd=self.folder) as process:
+            with subprocess.Popen([PROGRAM, *words], env=self.environment, cwd=self.folder) as process:
                 _, status, usage = os.wait4(process.pid, 0)
             return status == 0 and usage.ru_maxrss * 1024
 

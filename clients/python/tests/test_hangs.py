@@ -121,8 +121,8 @@ def a_finalizer_closes_the_client_at_any_line_of_a_helper_threads_nap() -> None:
         made.set()
         closed.wait()
 
-    waiting = "wait", "_way_to_nap"
-    for line in range(7):  # The seventh is the nap.
+    waiting = ("wait_in_own_thread",)
+    for line in range(2):  # The second is the nap.
         attempt(line)
 
 

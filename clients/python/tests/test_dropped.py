@@ -114,7 +114,6 @@ def test_a_client_whose_loop_has_closed_keeps_no_lease_and_no_place(name: str) -
         asyncio.run(client.close())
 
 
-# It is not strict, since on a busy machine the waiter may miss its turn.
 @pytest.mark.xfail(raises=errors.BusyError, reason="a known issue: it looks like a paused loop")
 def test_a_stopped_loop_wins_no_lease(name: str) -> None:
     async def story() -> tuple[AsyncClient, asyncio.Task[AsyncLease]]:

@@ -81,7 +81,6 @@ class Block:
         self.over = False  # It has ended, or given its lease up, without doubt. Its tasks are free.
         self.unsafe_at = self.limit = math.inf  # Both are finite while it is in doubt.
         self.keeps_name = True  # The name stays until `safe_until`, unless its end clears this.
-        self.met_a_doubt = False  # It has shared a task with a block that was in doubt.
         self._lease, self._gate, self._open = lease, running_gate(), True
         self._began_at = self._calm_since = now()  # The second moves on when a doubt passes.
         self._doubted_at: float | None = None  # When it began to stop its work.
@@ -101,7 +100,6 @@ class Block:
         self._stack = weakref.ref(stack) if stack else None
         host = self._gate.caller()
         self._cleans_up = bool(host and self._gate.doubted_scope(host))  # After an outer doubt.
-        self._first_host = host
         self._set_host(host)
         self._review_at(lease._doubt_at)
 
@@ -202,9 +200,6 @@ class Block:
                 if member and member.born not in ours:
                     if member.born not in widened:
                         widened[member.born] = Scope(member.born, self)
-                        widened[member.born].note_doubt()
-                    if member.scope:
-                        member.scope.note_doubt()
                     member.move_to(widened[member.born])
         gate.cancel(host)
 
@@ -213,7 +208,6 @@ class Block:
         inside: set[Member] = set()
         for scope in scopes_within(self, unless_swept_for=purpose):
             scope.swept.add(purpose)
-            scope.note_doubt()
             inside.update(scope.members)
         # This also notes each `shield`, which leaves no trace once its caller has been cancelled.
         members = [x for x in inside if x is not self._host and self._gate.doubted_scope(x)]
@@ -379,13 +373,10 @@ class Block:
         self.over = self.over or not (own_doubt or self._shares_a_doubt(error))
         self._lease._stop_renewing()
         # A generator is not told why it is closed. Another block's doubt may have ended its reader.
-        # If the generator has changed hands, that reader could have been any task.
-        changed_hands = not (is_host and caller is self._first_host)
-        suspect = self.met_a_doubt or (changed_hands and gate.doubts != self._doubts_before)
-        self.keeps_name = not self.over or (closed and suspect)
+        self.keeps_name = not self.over or (closed and gate.doubts != self._doubts_before)
         self._remove_tripwire()
         self._set_host(None)
-        self._first_host = self._last_heir = None
+        self._last_heir = None
         if self._generator and not (closed or self.over):  # A step's task was born in the block.
             for member in self._caller_and_waiters():
                 self._free(member, {self})

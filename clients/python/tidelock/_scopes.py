@@ -26,7 +26,6 @@ class Scope:
         # The earliest times of its blocks that are in doubt, as of the last `refresh`.
         self.unsafe_at: float = parent.unsafe_at if parent else math.inf
         self.limit: float = parent.limit if parent else math.inf
-        self.holds_a_doubt = False  # It, or a scope within it, has been in doubt.
         self.stale = True  # Then so are all the scopes within it.
         self.move_into(parent)
         block.scopes.add(self)
@@ -49,13 +48,6 @@ class Scope:
             if not (scope := todo.pop()).stale:
                 scope.stale = True
                 todo += scope.inner
-
-    def note_doubt(self) -> None:
-        """Tells each of its blocks that some of that block's work has been in doubt."""
-        scope: Scope | None = self
-        while scope and not scope.holds_a_doubt:
-            scope.holds_a_doubt = scope.block.met_a_doubt = True
-            scope = scope.parent
 
     def refresh(self) -> None:
         stale = []

@@ -6,8 +6,11 @@
 
 **Cause.** The client looked the earlier call up by its whole request, with the condition.
 
-**Fix.** The condition belongs to an idempotency key, and not to the request. A retry first repeats an unresolved key under its old condition. If that fails, it takes a new key under its own.
+**Fix.** The condition belongs to an idempotency key, and not to the request. A retry sends an unresolved key under its own condition.
+If the cluster says that an earlier send has taken the key, the retry asks for that send's answer. If that answer is `condition_failed`, it takes a new key.
 
-**Tests.** `AdoptionTest.aRetryGoesOnUnderANewCondition`.
+**The first fix was wrong.** In f22b5871 a retry began with the key's old condition. Another independent test cut off a redemption before it arrived, and repeated it under a term that had ended. It was granted (O4).
 
-**Cost.** None.
+**Tests.** `AdoptionTest.aRetryGoesOnUnderANewCondition`, `aStepThatNeverArrivedRunsOnly…` and `aStepThatHasRunIsRecalled…`.
+
+**Cost.** One more request for each earlier condition, in such a retry.

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -28,6 +30,7 @@ final class Call {
   private Effect effect = Effect.NONE;
   private int attempts; // Of the latest request.
   private Deadline firstSent; // Of the latest idempotency key.
+  private Condition sentUnder; // Of the latest request.
   private boolean resumed; // It goes on from an earlier call's step.
   private Unclaimed.Request first; // Null unless the call spends a handle or a ticket.
   private Unclaimed.Step step; // Where a retry of such a call would go on, or null.
@@ -132,11 +135,11 @@ final class Call {
     while (true) {
       Unclaimed.Key key = nextKey();
       try {
-        T answer = retryUntil(end, () -> send(path, fields, key, type));
+        T answer = retryUntil(end, () -> sendOrRecall(path, fields, key, type));
         effect = Effect.DONE;
         return answer;
       } catch (TidelockException failure) {
-        if (failure.is("condition_failed") && !Objects.equals(key.condition(), condition)) {
+        if (failure.is("condition_failed") && !Objects.equals(sentUnder, condition)) {
           setKey(null); // The earlier call's step has not run, and never will.
           continue;
         }
@@ -163,13 +166,32 @@ final class Call {
 
   /** Sends the next step, and leaves its answer to a retry of the call. */
   void sendUnawaited() {
+    sentUnder = condition;
     gateway.begin(post(first.path(), step.request().body(), nextKey()))
         .closeAfter(gateway.retryFor);
   }
 
   private HttpRequest.Builder post(String path, Map<String, ?> fields, Unclaimed.Key key) {
-    Map<String, ?> body = key.condition() == null ? fields : key.condition().addTo(fields);
+    Map<String, ?> body = sentUnder == null ? fields : sentUnder.addTo(fields);
     return gateway.post(path, body).header("Idempotency-Key", key.text());
+  }
+
+  /**
+   * A step first runs only under this call's condition. If an earlier call's send has taken the
+   * key, only that same request gets its answer.
+   */
+  private <T> T sendOrRecall(String path, Map<String, ?> fields, Unclaimed.Key key, Class<T> type)
+      throws TidelockException, InterruptedException {
+    for (Iterator<Condition> conditions = key.conditions().iterator();;) {
+      sentUnder = conditions.next();
+      try {
+        return send(path, fields, key, type);
+      } catch (TidelockException failure) {
+        if (!failure.is("idempotency_key_reused") || !conditions.hasNext()) {
+          throw failure;
+        }
+      }
+    }
   }
 
   private <T> T send(String path, Map<String, ?> fields, Unclaimed.Key key, Class<T> type)
@@ -189,9 +211,10 @@ final class Call {
     Unclaimed.Key key = step == null ? null : step.key();
     if (key == null) {
       key = new Unclaimed.Key(
-          Instant.now().getEpochSecond() + "-" + UUID.randomUUID(), Deadline.now(), condition);
-      setKey(key);
+          Instant.now().getEpochSecond() + "-" + UUID.randomUUID(), Deadline.now(), List.of());
     }
+    key = key.under(condition);
+    setKey(key);
     firstSent = key.firstSent();
     return key;
   }

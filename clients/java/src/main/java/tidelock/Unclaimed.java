@@ -2,8 +2,10 @@ package tidelock;
 
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The calls that may have spent a handle or a ticket, and whose results no caller has taken. A call
@@ -14,10 +16,15 @@ final class Unclaimed {
   record Request(String path, Map<String, ?> body) {}
 
   /**
-   * Belief counts from the first send of a key, whichever call made it. Every send has the same
-   * condition, or null.
+   * Belief counts from the first send of a key, whichever call made it. The conditions are those of
+   * its calls, the latest first, with null for none.
    */
-  record Key(String text, Deadline firstSent, Condition condition) {}
+  record Key(String text, Deadline firstSent, List<Condition> conditions) {
+    Key under(Condition condition) {
+      return new Key(text, firstSent,
+          Stream.concat(Stream.of(condition), conditions.stream()).distinct().toList());
+    }
+  }
 
   /** The key is null until it is sent. The floor is the client's from before the first call. */
   record Step(Request request, Key key, long tokenFloor) {}

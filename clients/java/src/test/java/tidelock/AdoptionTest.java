@@ -7,14 +7,26 @@ import static tidelock.ClientTest.KEY;
 import static tidelock.ClientTest.LONG;
 import static tidelock.ClientTest.URL;
 
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.Rule;
 import org.junit.Test;
 import org.junit.rules.Timeout;
 
-/** An adoption ends while it has its ticket. It runs against the cluster of ClientTest. */
+/** An adoption or a redemption ends halfway. It runs against the cluster of ClientTest. */
 public final class AdoptionTest {
   @Rule public final Timeout timeout = Timeout.seconds(60);
 
@@ -43,6 +55,73 @@ public final class AdoptionTest {
              client.ifHeld(new Condition("adoption/term", next.token())).adopt(old.handle())) {
       assertTrue(lease.token() > old.token());
     }
+  }
+
+  /**
+   * Passes requests on to the gateway. It loses those with no condition, or their answers until a
+   * retry comes.
+   */
+  private static HttpServer loseARedemption(boolean arrives) throws Exception {
+    AtomicBoolean isRetry = new AtomicBoolean();
+    HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    server.createContext("/", exchange -> {
+      String sent = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+      var request = HttpRequest.newBuilder(URL.resolve(exchange.getRequestURI()))
+                        .POST(BodyPublishers.ofString(sent));
+      for (String header : List.of("Authorization", "Content-Type", "Idempotency-Key")) {
+        exchange.getRequestHeaders()
+            .getOrDefault(header, List.of())
+            .forEach(value -> request.header(header, value));
+      }
+      isRetry.compareAndSet(false, sent.contains("if_held"));
+      boolean loses = arrives ? !isRetry.get() : !sent.contains("if_held");
+      int status = 410;
+      String body = Gateway.JSON.toJson(Map.of("code", "lost", "outcome", "unknown", "error", ""));
+      if (arrives || !loses) {
+        var answer = http.sendAsync(request.build(), BodyHandlers.ofString()).join();
+        status = loses ? status : answer.statusCode();
+        body = loses ? body : answer.body();
+      }
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+      exchange.close();
+    });
+    server.start();
+    return server;
+  }
+
+  private static void retryUnderAnotherCondition(String name, boolean arrives) throws Exception {
+    Client direct = new Client(URL, KEY);
+    String ticket = direct.acquire(name, LONG).transfer();
+    HttpServer server = loseARedemption(arrives);
+    try (Lease term = direct.acquire(name + "/term", LONG)) {
+      Client client =
+          new Client(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), KEY);
+      assertThrows(TidelockException.class, () -> client.redeem(ticket, LONG));
+      if (!arrives) {
+        Client deposed = client.ifHeld(new Condition(name + "/term", term.token() - 1));
+        assertEquals("condition_failed",
+            assertThrows(TidelockException.class, () -> deposed.redeem(ticket, LONG)).code());
+      }
+      Client leader = client.ifHeld(new Condition(name + "/term", term.token()));
+      try (Lease lease = leader.redeem(ticket, LONG)) {
+        assertTrue(direct.validate(name, lease.token()));
+      }
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  public void aStepThatNeverArrivedRunsOnlyUnderItsRetrysCondition() throws Exception {
+    retryUnderAnotherCondition("adoption/unsent", false);
+  }
+
+  @Test
+  public void aStepThatHasRunIsRecalledUnderAnotherCondition() throws Exception {
+    retryUnderAnotherCondition("adoption/unanswered", true);
   }
 
   @Test

@@ -11,7 +11,7 @@
 - A follower and the sequencer were cut off together. An `uncordon` reached only that log, the next view barred it, and its caller was told "not executed". After the other disks were lost, it took effect.
 - In the middle of an upgrade, the longest log was that of a replica of 0.3.0, which executes only to its own sync point. Writes that another disk knew to be saved were dropped.
 
-**Why no rule does both.** The remaining disk has a stamped cordon beyond its sync point, and has heard nothing since. Either a majority logged it, and it was confirmed, so it must take effect (O8).
+**Our argument that no rule does both,** which is refuted below. The remaining disk has a stamped cordon beyond its sync point, and has heard nothing since. Either a majority logged it, and it was confirmed, so it must take effect (O8).
 Or the others went on to a view without it, and it was reported as not executed, so it must not (B8). The disk is the same in both, and only the lost ones knew which.
 
 To take from the tail only what restricts, such as cordons and revocations, would err on the safer side. But it would still execute a call that was reported as not executed. The operator has accepted the loss of writes, and not that.
@@ -26,4 +26,20 @@ To take from the tail only what restricts, such as cordons and revocations, woul
 | Confirm it only once every replica's sync point covers it. | One dead replica would block every cordon and revocation (P5b). |
 | Never report such a write as not executed, and execute the tail. | A caller that is told "unknown" reads the state, finds no effect, and goes on. The write still takes effect later, and released clients still resolve their writes. |
 
-**Test.** In `tests/faults`, `recoveries.py last-writes` is expected to fail.
+**The refutation.** An independent reader pointed out that the new history need not keep those entries. It can impose anew whatever in them only restricts.
+Our objection was B8, but the guarantees give that up at an accepted loss. The old rule already left cordons in force that callers knew to be gone: any whose `uncordon` was lost.
+So the two situations do look the same, but they do not need opposite answers. A needless cordon is lifted during the wait, and a missing one lets a job onto a bad machine.
+
+**Fix.** The source reads its log beyond what it has executed, and the first snapshot takes over each cordon and each `revoke-principal`. It leaves out those that its state would refuse:
+for a dead key, a missing right, a condition whose token no longer holds, or a principal that was added again. Neither failure of f5d51c76 returns. No `uncordon` is taken, and the source still has the highest sync point.
+Among equals it is now one of the newest release, with the longest log. After `halt_at_slot` nothing is read, since any of those requests may be the one that crashes.
+
+**Cost.** A cordon or a revocation that was reported as not executed can take effect at an accepted loss. So can a cordon that was lifted within the same last writes. No format changed: one replica makes that snapshot for all.
+
+**Tests.** `recoveries.py last-writes` in `tests/faults` failed before. `LoggedBeforeALoss.*` check what is taken and what is not.
+
+**What is left** can be fixed, and was not.
+
+- Another remaining disk can have the longer log, though its sync point is lower. Its cordons are dropped (`recoveries.py last-writes-elsewhere`, expected to fail).
+  Each replica would have to report its restrictions, and the order would have to carry them to the source, in pieces, since they need not fit a datagram. That changes the operators' protocol. To choose that disk as the source is what failed in f5d51c76.
+- Limits, rights and rotations in that part of the log are dropped, since each can also give something. Every key is suspended, and `confirm-principal` asks about the last two. So is a cordon whose right came in the same part.

@@ -213,6 +213,44 @@ def last_writes() -> None:
     verdict('"cordon' in shown and "of-n" not in principals, f"{shown} {principals}")
 
 
+def last_writes_elsewhere() -> None:
+    """O8: of the two disks that are left, one has logged the cordon, and the other knows of more saved writes."""
+    site = Site(replicas=5, max_ttl="1s")
+    desk, hosts = site.desk, ", ".join(machine.host for machine in site.replicas)
+    site.restart(site.replicas[3:])
+    surer, longer = site.replicas[3:]
+
+    def logs(machine: Machine, name: str) -> bool:
+        return bool(within(3, lambda: subprocess.run(["grep", "-rqa", name, machine.data]).returncode == 0))
+
+    def write_while_cut_off() -> str:
+        """Gives nothing if a failover has kept the cordon from that disk."""
+        name = f"n{os.urandom(8).hex()}"
+        desk.must("wait-healthy")
+        shell(f"nft 'add rule inet lab input ip saddr {{ {hosts} }} ip daddr {longer.host} drop'")
+        for earlier in range(5):
+            desk.must("cordon", f"earlier-{earlier}")
+        surer.stop()
+        desk.must("cordon", name)
+        if logs(longer, name):
+            return name
+        heal()
+        surer.start()
+        return ""
+    name = need(within(40, write_while_cut_off), "that disk lacks the cordon")
+    for machine in site.servers():
+        machine.lose_power()
+        if machine not in (surer, longer):
+            machine.lose_disk()
+    heal()
+    for machine in site.servers():
+        machine.start()
+    site.accept_loss()
+    desk.must("confirm-principal", "default")
+    shown = desk.must("get", name, "--json")
+    verdict('"cordon' in shown, shown)
+
+
 def kept_limit() -> None:
     """The file has a limit's old default, and `set-limit` has given it the new one."""
     home = Machine()
@@ -248,6 +286,7 @@ def stopped_backup() -> None:
 
 {"refused-raise": refused_raise, "start-over": lambda: start_over(False), "start-over-beside-record": lambda: start_over(True),
  "start-over-at-the-desk": start_over_at_the_desk, "record-during-the-wait": record_during_the_wait,
- "last-writes": last_writes, "kept-limit": kept_limit, "stopped-backup": stopped_backup,
+ "last-writes": last_writes, "last-writes-elsewhere": last_writes_elsewhere,
+ "kept-limit": kept_limit, "stopped-backup": stopped_backup,
  "many-closed-ports": many_closed_ports, "long-names": long_names, "removed-disk": removed_disk,
  "edited-after-init": edited_after_init, "read-only": read_only}[sys.argv[1]]()

@@ -327,7 +327,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-roll-back-revived-a-key](a-roll-back-revived-a-key.md): the `accept-loss` of 0.2.0 knew nothing of a later release's revocations.
 - [records-that-were-stray-or-unread](records-that-were-stray-or-unread.md): a refused raise left a record of the longest TTL, and `init` read none.
 - [a-replaced-machine-that-stopped-elections](a-replaced-machine-that-stopped-elections.md): its pre-vote passed for its successor's.
-- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` drops the end of the log, and why executing it was undone.
+- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` dropped the end of the log; a fix that was undone, and one that takes only restrictions.
+- [a-grace-for-a-key-that-nobody-had](a-grace-for-a-key-that-nobody-had.md): after a restore, the second rotation was refused.
 - [an-edit-before-the-first-start](an-edit-before-the-first-start.md): an edit of `max_ttl` after `init` passed by the record.
 - [a-peer-asked-for-a-damaged-entry](a-peer-asked-for-a-damaged-entry.md): a replica with a sound state exited.
 - [an-offer-before-the-refusal](an-offer-before-the-refusal.md): `accept-loss` could offer its code beside a live server.

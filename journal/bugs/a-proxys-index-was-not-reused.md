@@ -18,9 +18,17 @@ Logging the present proxy's address, and stopping every other, would have needed
   `outdated_files.py seven`, `Resizing.AListThatDropsTheRecordOfProxiesIsRefused`.
 - A proxy with a reused index exited if a sequencer told it the list from before its addition. The file now gets the members' version when an index is reused, and so outranks that list. Release 0.2.0 refuses such a file. `outdated_files.py added-again`.
 
-**What remains.** By reading, 0.3.0's `accept-loss` still drops the record.
+**Two more flaws** were found by reading, and then shown on a running cluster.
+
+- A removed proxy that had moved ran on if the remover's file lacked the move, since the record got the old addresses. The sequencers remember where they last heard each proxy, so `remove-proxy` now asks them.
+  If that is not the address in its file, it logs none, and the index is reused last. The command waits 2 s for that answer if no sequencer has ever heard the proxy. `outdated_files.py heard-elsewhere`; `unmoved-proxies` shows that other indexes are still reused.
+- An addition at the same addresses erased the removal from the record. So if the command died before it wrote its file, a second run did not know that the index was reused, and wrote no version.
+  The removal now stays, and the addition outranks it. `outdated_files.py added-again-twice`.
+
+**What remains.** 0.3.0's `accept-loss` still drops the record (`beside_release_0_3.py old-accept-loss`).
 The record has the room that the list's 800 bytes leave, which is about 140 entries with IP addresses, and then drops its oldest.
-Nor does it know an address that only the removed proxy's own file had. Such a proxy runs on if its index was reused, as in 0.3.0.
+Nor does it know an address that only the removed proxy's own file had, if no running sequencer has heard it there, or if only the client address differs. Such a proxy runs on if its index was reused, as in 0.3.0.
+That proxy and a successor that has moved both have a reused index and unknown addresses, but only the first must exit. Their files' versions would tell them apart, but a file that is kept by hand has none, and a member would then exit as removed.
 
 **Cost.** The member list, which servers send each other every 100 ms, grows to 800 bytes at most.
 

@@ -16,6 +16,8 @@ A dead old client and a quiet one look the same for 5 minutes, and need opposite
 
 **Cost.** The first change of replicas can wait up to 5 minutes after an upgrade. Reports gain two flags; a first form that named the frontends of the last 5 minutes did not fit a datagram. No result of a logged request changes.
 
-**Still open.** An old client that registered at version 2 through a frontend of 0.3.0 has no mark, and its row is the same as a new client's.
+**Still open.** An old client that registered at version 2 through a frontend of 0.3.0 has no mark, and its row is the same as a new client's (`beside_release_0_2.py unmarked-holder`).
+And a frontend of 0.3.0 never reports that it has run for 5 minutes. So beside one the wait does not end while the table has such a client, and a spare, which has no operator's word, does not act (`HiddenOldClients.AFrontendOfRelease03…`).
+A young frontend of 0.3.0 sends the same report as one that has run for long, and needs the opposite answer.
 
 **Test.** In `tests/faults`: `beside_release_0_2.py early-holder` and `late-holder`.

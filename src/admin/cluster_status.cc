@@ -399,7 +399,12 @@ std::set<Member> ClusterStatus::unlisted() const {
     for (const ControllerReport& one : report->controllers)
       heard.insert(controller_member(one.index));
   }
-  std::erase_if(heard, [&](Member member) { return lists(member); });
+  const nopaxos::Membership logged = group();
+  const auto is_removed_replica = [&](Member member) {
+    return member.role == Member::Role::kReplica && logged.has_changed() &&
+           !logged.has(member.index);
+  };
+  std::erase_if(heard, [&](Member member) { return lists(member) || is_removed_replica(member); });
   return heard;
 }
 

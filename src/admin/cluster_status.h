@@ -108,6 +108,7 @@ struct ClusterStatus {
   [[nodiscard]] std::set<std::uint8_t> unlisted_proxies() const;
   // The servers that any other has heard in the last 30 s, and that our configuration does not
   // list. A step that needs every server must count these too, though it cannot ask them.
+  // A removed replica is left out: it counts in no quorum, and unlike a frontend, serves no client.
   [[nodiscard]] std::set<Member> unlisted() const;
 
   // The replicas that answered us, but that this one, which did too, does not hear.

@@ -118,12 +118,30 @@ void MemberChange::remove(Member member) {
   if (member.role == Member::Role::kReplica) return remove_replica(member.index);
   require_no_learner();
   if (member.role == Member::Role::kSequencer) return remove_sequencer(member.index);
-  next_.proxies &= ~bit_of(member);
-  next_.removed_proxies |= bit_of(member);
-  proxies_.remove(member.index,
-                  exists(member, before_) ? before_.proxies[member.index] : config::Proxy());
-  put_in_place(result_.proxies, member.index, {});
+  remove_proxy(member);
+}
+
+void MemberChange::remove_proxy(Member proxy) {
+  next_.proxies &= ~bit_of(proxy);
+  next_.removed_proxies |= bit_of(proxy);
+  if (logged_.version >= nopaxos::kVersion3 && was_heard_elsewhere(proxy)) {
+    proxies_.forget(proxy.index);
+  } else {
+    proxies_.remove(proxy.index,
+                    exists(proxy, before_) ? before_.proxies[proxy.index] : config::Proxy());
+  }
+  put_in_place(result_.proxies, proxy.index, {});
   save();
+}
+
+// Whether a sequencer last heard this proxy at an address that our file does not give it. A proxy
+// moves by a change of its own file, which nothing logs.
+bool MemberChange::was_heard_elsewhere(Member proxy) {
+  if (!exists(proxy, before_)) return admin_.locate_proxy(proxy.index).has_value();
+  if (status_.process(proxy) != nullptr) return false;
+  const std::optional heard_at = admin_.locate_proxy(proxy.index);
+  return heard_at &&
+         std::ranges::count(address_of(proxy, before_).try_resolve_all(), heard_at->resolve()) == 0;
 }
 
 void MemberChange::move_replica(std::uint8_t index) {

@@ -45,6 +45,8 @@ class MemberChange {
   void require_no_objection() const;
   void remove_replica(std::uint8_t index);
   void remove_sequencer(std::uint8_t index);
+  void remove_proxy(Member proxy);
+  [[nodiscard]] bool was_heard_elsewhere(Member proxy);
   void check_result();
   void save();
 

@@ -33,7 +33,6 @@ ProxyRecord::ProxyRecord(const nopaxos::MemberList& list)
 }
 
 void ProxyRecord::add(std::uint8_t index, const Proxy& proxy) {
-  std::erase(entries_, Entry{index, true, hash_of_addresses(proxy)});
   entries_.push_back({index, false, hash_of_addresses(proxy)});
 }
 
@@ -47,13 +46,15 @@ void ProxyRecord::remove(std::uint8_t index, const Proxy& proxy) {
     removals.push_back({index, true, added->hash});
     entries_.erase(added);
   }
-  if (removals.empty()) {
-    std::erase_if(entries_, [&](const Entry& entry) { return entry.index == index; });
-  }
+  if (removals.empty()) forget(index);
   for (const Entry& removal : removals) {
     std::erase(entries_, removal);
     entries_.push_back(removal);
   }
+}
+
+void ProxyRecord::forget(std::uint8_t index) {
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.index == index; });
 }
 
 void ProxyRecord::store_in(nopaxos::MemberList& list) const {
@@ -77,7 +78,10 @@ std::optional<std::uint8_t> ProxyRecord::index_of(const Proxy& proxy) const {
 }
 
 bool ProxyRecord::has_removed(std::uint8_t index, const Proxy& proxy) const {
-  return std::ranges::count(entries_, Entry{index, true, hash_of_addresses(proxy)}) > 0;
+  const auto has = [&](bool removed) {
+    return std::ranges::count(entries_, Entry{index, removed, hash_of_addresses(proxy)}) > 0;
+  };
+  return has(true) && !has(false);
 }
 
 bool ProxyRecord::names_removed(std::uint8_t index) const {

@@ -18,11 +18,14 @@ class ProxyRecord {
   void add(std::uint8_t index, const Proxy& proxy);
   // `proxy` is vacant if the caller's file lacks it.
   void remove(std::uint8_t index, const Proxy& proxy);
+  // For the removal of a proxy whose addresses are not known.
+  void forget(std::uint8_t index);
   // The record takes only the room that the list leaves, and drops its oldest entries for that.
   void store_in(nopaxos::MemberList& list) const;
 
   // The index with which `proxy` was added, unless it has been removed.
   [[nodiscard]] std::optional<std::uint8_t> index_of(const Proxy& proxy) const;
+  // False while it is back at those addresses.
   [[nodiscard]] bool has_removed(std::uint8_t index, const Proxy& proxy) const;
   // Whether the proxy that was removed from this index would exit beside a successor.
   [[nodiscard]] bool names_removed(std::uint8_t index) const;

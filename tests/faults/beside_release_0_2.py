@@ -3,11 +3,13 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
-from lab import ROOT, finish, heal, last_line, need, shell, verdict, within
+from lab import BINARY, ROOT, finish, heal, last_line, need, shell, verdict, within
 from separate_files import Machine, Site
 
 OLD = ROOT / "build-released/build/tidelock"
+NEXT = ROOT / "build-released-0.3.0/build/tidelock"
 if not OLD.exists():
     finish(77, "skipped: run tests/released/build tidelock")
 
@@ -46,9 +48,11 @@ def going_back() -> None:
             f"finalize exited {code} {last_line(site.desk.log.read_text())}")
 
 
-def quiet_holder(came_before_the_upgrade: bool) -> None:
-    """No frontend that runs has heard the holder."""
-    site = Site(program=OLD) if came_before_the_upgrade else Site()
+def quiet_holder(first_release: Path) -> None:
+    """No frontend that runs has heard the holder, which came when the servers ran `first_release`."""
+    if not first_release.exists():
+        finish(77, "skipped: run tests/released/build --release 0.3.0 tidelock")
+    site = Site(program=first_release)
     holder = old_holder(site)
     holder.send_signal(signal.SIGSTOP)
     site.restart(site.servers())
@@ -80,11 +84,11 @@ def refused_spare() -> None:
     verdict(not shrank, f"the replicas are {list(site.desk.members('replica'))}")
 
 
-def shared_file() -> None:
+def shared_file(role: str = "proxy") -> None:
     site = Site()
-    site.desk.add("proxy").start()
+    site.desk.add(role).start()
     run = Machine(program=OLD).copy_from(site.desk).persist("acquire", "printer")
-    verdict(run.returncode == 0, f"with the file that add-proxy wrote, the old command exited {run.returncode} {last_line(run.stderr)}")
+    verdict(run.returncode == 0, f"with the file that add-{role} wrote, the old command exited {run.returncode} {last_line(run.stderr)}")
 
 
 def empty_all_but_the_first(site: Site) -> None:
@@ -130,5 +134,6 @@ def suspended_key(old_frontends: bool = False) -> None:
 
 
 {"ended-keys": ended_keys, "suspended-key": suspended_key, "old-frontends": lambda: suspended_key(True),
- "unlisted-proxy": unlisted_proxy, "going-back": going_back, "early-holder": lambda: quiet_holder(True),
- "late-holder": lambda: quiet_holder(False), "refused-spare": refused_spare, "shared-file": shared_file}[sys.argv[1]]()
+ "unlisted-proxy": unlisted_proxy, "going-back": going_back, "early-holder": lambda: quiet_holder(OLD),
+ "late-holder": lambda: quiet_holder(BINARY), "unmarked-holder": lambda: quiet_holder(NEXT), "refused-spare": refused_spare,
+ "shared-file": shared_file, "sequencers-file": lambda: shared_file("sequencer")}[sys.argv[1]]()

@@ -2,10 +2,11 @@
 import json
 import signal
 import sys
+import time
 from pathlib import Path
 from typing import Any
 
-from lab import BINARY, FOLDER, ROOT, finish, last_line, need, verdict, within
+from lab import BINARY, FOLDER, ROOT, finish, last_line, need, tidelock, verdict, within
 from separate_files import Machine, Site
 
 OLD = ROOT / "build-released-0.3.0/build/tidelock"
@@ -98,9 +99,54 @@ def old_spare() -> None:
     site.restart(site.replicas + site.sequencers)
     run = site.desk.cli("upgrade", "finalize")
     expect(run.returncode == 1 and "spare 0" in run.stderr, f"finalize exited {run.returncode} {last_line(run.stderr)}")
+    expect("spare 0" in site.desk.must("upgrade", "status"), "`upgrade status` does not name the spare")
     site.restart(site.spares)
     code = site.desk.persist("upgrade", "finalize").returncode
     verdict(code == 0, f"finalize was refused, and with a new spare exited {code}")
+
+
+def after_a_removal() -> None:
+    """N9: the other servers have just heard the removed replica."""
+    site = Site(replicas=5, program=OLD)
+    site.restart(site.replicas[:4] + site.sequencers)
+    site.desk.must("remove-replica", 4, "--no-old-clients")
+    expect_stage(site, 2, "ready")
+    run = site.desk.cli("upgrade", "finalize")
+    verdict(run.returncode == 0, f"finalize exited {run.returncode} {last_line(run.stderr)}")
+
+
+def old_accept_loss() -> None:
+    """M4: a proxy's index has been reused, and the old command then accepts a loss."""
+    site = Site(max_ttl="1s")
+    gone = site.desk.add("proxy")
+    site.desk.must("remove-proxy", 0)
+    site.proxies.append(site.desk.add("proxy").start())
+    need(site.proxies[0].index == 0, "the index was not reused")
+    site.desk.must("wait-healthy")
+    site.restart(site.replicas[:1])  # So its disk says that the changes were saved.
+    for machine in site.servers():
+        machine.lose_power()
+    for replica in site.replicas[1:]:
+        replica.lose_disk()
+    for machine in site.servers():
+        machine.start()
+    site.desk.program = OLD
+    site.accept_loss()
+    code = gone.cli("proxy", 0, seconds=5).returncode
+    verdict(code == 0, f"the removed proxy exited {code}")
+
+
+def idle_client() -> None:
+    """U1: a client of this release makes no call after a rotation. It only checks in, every 10 s."""
+    site = Site(program=OLD)
+    site.share_the_key_file()
+    with tidelock.Client(site.desk.config) as client:
+        client.get("printer")
+        site.desk.must("rotate-cluster-key")
+        time.sleep(13)
+        run = site.desk.cli("retire-cluster-key", "--unused-for", "12s")
+    need(run.returncode == 0 or "clients still use" in run.stderr, last_line(run.stderr))
+    verdict(run.returncode == 0, f"retire-cluster-key exited {run.returncode} {last_line(run.stderr)}")
 
 
 def first_start() -> None:
@@ -149,4 +195,4 @@ def backups() -> None:
 
 
 {"going-back": going_back, "finalized": finalized, "old-spare": old_spare, "first-start": first_start, "loss": loss,
- "backups": backups}[sys.argv[1]]()
+ "backups": backups, "after-a-removal": after_a_removal, "old-accept-loss": old_accept_loss, "idle-client": idle_client}[sys.argv[1]]()

@@ -95,7 +95,7 @@ def seven() -> None:
     verdict(reused and code == 0, f"the index was reused: {reused}; the removed proxy exited {code}")
 
 
-def added_again() -> None:
+def added_again(first_run_dies: bool = False) -> None:
     """A sequencer that has not heard of the addition still tells the proxy that it is removed."""
     site = Site()
     proxy = site.desk.add("proxy")
@@ -105,6 +105,8 @@ def added_again() -> None:
     deaf, other = site.sequencers[standby], site.sequencers[1 - standby]
     for sender, receiver in [(machine, deaf) for machine in site.servers()] + [(other, proxy)]:
         shell(f"nft add rule inet lab input ip saddr {sender.host} ip daddr {receiver.host} drop")
+    if first_run_dies:  # Before it writes the desk's file.
+        Machine().copy_from(site.desk).must("add-proxy", proxy.client_address, proxy.address)
     site.desk.must("add-proxy", proxy.client_address, proxy.address)
     need(proxy.copy_from(site.desk).start().says("event=listening"), "the proxy did not start")
     time.sleep(2)
@@ -125,15 +127,50 @@ def added_during_a_wait() -> None:
     verdict(not early and waiting.wait(60) == 0, f"wait-healthy ended before the new replica ran: {bool(early)}")
 
 
-def moved_proxy() -> None:
+def run_until_heard(proxy: Machine, site: Site, host: str) -> None:
+    proxy.start()
+    need(all(each.says(f"address={host}:7400") for each in site.sequencers), "the sequencers did not hear the proxy")
+
+
+def remove_and_succeed(index: int, site: Site) -> Machine:
+    """No index is reused while a sequencer hears its proxy."""
+    site.desk.must("remove-proxy", index)
+    need(within(20, lambda: "not in this configuration" not in site.desk.must("status")), "the removed proxy is still heard")
+    return site.desk.add("proxy")
+
+
+def moved_proxy(has_run: bool) -> None:
     """Only the proxy's own file has the addresses that it had when it was removed."""
     site = Site()
     old = site.desk.add("proxy")
     old.edit(f'"{old.host}:', '"127.0.2.1:')
-    site.desk.must("remove-proxy", 0)
-    site.desk.add("proxy").start()
-    code = old.cli("proxy", 0, seconds=5).returncode
+    if has_run:
+        run_until_heard(old, site, "127.0.2.1")
+        old.stop()
+    remove_and_succeed(0, site).start()
+    code = old.cli("proxy", 0, seconds=15 if has_run else 5).returncode
     verdict(code == 0, f"the removed proxy exited {code}")
+
+
+def unmoved_proxies() -> None:
+    """A dead proxy and a running one are removed at the addresses in the operator's file."""
+    site = Site()
+    dead = site.desk.add("proxy")
+    run_until_heard(dead, site, dead.host)
+    dead.stop()
+    running = remove_and_succeed(0, site).start()
+    site.desk.must("wait-healthy")
+    indexes = [running.index, remove_and_succeed(running.index, site).index]
+    verdict(indexes == [0, 0], f"their successors got the indexes {indexes}")
+
+
+def rotation_after_a_removal() -> None:
+    """D27: the other servers have just heard the removed replica."""
+    site = Site(replicas=5)
+    site.desk.must("remove-replica", site.replicas.pop().index)
+    site.share_the_key_file()
+    run = site.desk.cli("rotate-cluster-key", "--timeout", "15s", seconds=60)
+    verdict(run.returncode == 0, f"rotate-cluster-key exited {run.returncode} {last_line(run.stderr)}")
 
 
 def old_address() -> None:
@@ -290,6 +327,8 @@ def old_client_of_a_proxy() -> None:
 
 
 {"running-monitor": running_monitor, "shorter-names": shorter_names, "replaced-machine": replaced_machine,
- "old-client-of-a-proxy": old_client_of_a_proxy, "repeated": repeated, "moved-proxy": moved_proxy, "old-address": old_address,
+ "old-client-of-a-proxy": old_client_of_a_proxy, "repeated": repeated, "old-address": old_address,
+ "moved-proxy": lambda: moved_proxy(False), "heard-elsewhere": lambda: moved_proxy(True), "unmoved-proxies": unmoved_proxies,
+ "added-again-twice": lambda: added_again(True), "rotation-after-a-removal": rotation_after_a_removal,
  "commands": commands, "monitor": monitor, "addresses": addresses, "proxies": proxies, "removed": removed, "loss": loss,
  "lost-change": lost_change, "seven": seven, "added-again": added_again, "added-during-a-wait": added_during_a_wait}[sys.argv[1]]()

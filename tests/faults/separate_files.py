@@ -150,6 +150,12 @@ class Site:
         self.desk.must("replace", new.index)
         return new
 
+    def share_the_key_file(self) -> None:
+        """The replicas and sequencers then follow the desk's rotations."""
+        for machine in self.replicas + self.sequencers:
+            (machine.folder / "link").symlink_to(self.desk.folder / "cluster.key")
+            (machine.folder / "link").rename(machine.folder / "cluster.key")
+
     def add_zones(self, zones: str) -> None:
         for machine, zone in zip(self.servers(), zones, strict=True):
             self.desk.edit(f'address = "{machine.address}"\n', f'address = "{machine.address}"\nzone = "{zone}"\n')

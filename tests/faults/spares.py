@@ -67,9 +67,7 @@ def former_machine() -> None:
 def share_the_key_file() -> Site:
     """The servers share the operator's key file, and the spare has its own."""
     site = Site(spares=1)
-    for machine in site.replicas + site.sequencers:
-        (machine.folder / "link").symlink_to(site.desk.folder / "cluster.key")
-        (machine.folder / "link").rename(machine.folder / "cluster.key")
+    site.share_the_key_file()
     return site
 
 

@@ -80,6 +80,10 @@ struct Upgrade {
       if (is_shut_out(member, process->build, upgrade->version))
         text += "; shut out until it is upgraded";
     }
+    // The rows have neither spares nor the servers that this file lacks.
+    if (upgrade->stage == server::UpgradeStatus::Stage::kRolling) {
+      text += fmt::format("\nnot ready: {}", fmt::join(upgrade->obstacles, "; "));
+    }
     return answer(options,
                   {{"cluster_version", upgrade->version},
                    {"latest_version", nopaxos::kLatestVersion},

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
+
 namespace tidelock::server {
 namespace {
 
@@ -23,6 +25,19 @@ TEST(HiddenOldClients, OnlyFrontendsThatAllAnswerAndHaveRunLongProveThatThereAre
 
   status.replicas[0]->may_have_old_clients = false;
   EXPECT_FALSE(may_hide_old_clients(status));
+}
+
+// That release does not report `frontends_steady`, however long it has run. A spare asks this too.
+TEST(HiddenOldClients, AFrontendOfRelease03CanProveThatThereAreNone) {
+  ClusterStatus status;
+  status.replicas = {ReplicaReport{.status = {.phase = nopaxos::ReplicaStatus::Phase::kLeading},
+                                   .peers = {.frontends_steady = true},
+                                   .may_have_old_clients = true}};
+  status.sequencers = {SequencerReport{.peers = {.frontends_steady = true}}};
+  ASSERT_FALSE(may_hide_old_clients(status));
+
+  status.sequencers[0] = {.process = {.build = {.release = "0.3.0", .cluster_version = 2}}};
+  KNOWN_ISSUE(!may_hide_old_clients(status));
 }
 
 }  // namespace

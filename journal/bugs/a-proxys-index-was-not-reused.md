@@ -25,8 +25,12 @@ Logging the present proxy's address, and stopping every other, would have needed
 - An addition at the same addresses erased the removal from the record. So if the command died before it wrote its file, a second run did not know that the index was reused, and wrote no version.
   The removal now stays, and the addition outranks it. `outdated_files.py added-again-twice`.
 
+**A live proxy exited as removed** (M1), as an independent test of the operator's tools found. It had moved to the machine of its predecessor, whose addresses the record called removed, and the next change of members outranked its file.
+An addition that reuses an index now records its version, in about eight bytes. A file with that version or a later one describes the successor, at whatever address. `outdated_files.py moved-back`.
+A file that lacks that version, because its entry was written by hand, still looks like the predecessor's own.
+
 **What remains.** 0.3.0's `accept-loss` still drops the record (`beside_release_0_3.py old-accept-loss`).
-The record has the room that the list's 800 bytes leave, which is about 140 entries with IP addresses, and then drops its oldest.
+The record has the room that the list's 800 bytes leave, which is about 140 removals with IP addresses, and then drops its oldest.
 Nor does it know an address that only the removed proxy's own file had, if no running sequencer has heard it there, or if only the client address differs. Such a proxy runs on if its index was reused, as in 0.3.0.
 That proxy and a successor that has moved both have a reused index and unknown addresses, but only the first must exit. Their files' versions would tell them apart, but a file that is kept by hand has none, and a member would then exit as removed.
 

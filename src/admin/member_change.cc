@@ -100,7 +100,7 @@ Member MemberChange::add_frontend(Member::Role role, config::Sequencer frontend)
     reuses_index_ = (next_.removed_proxies & bit_of(member)) != 0;
     next_.proxies |= bit_of(member);
     next_.removed_proxies &= ~bit_of(member);
-    proxies_.add(member.index, frontend);
+    proxies_.add(member.index, frontend, next_.version());
   } else {
     frontend.id = next_.version();
     next_.sequencers[member.index] = {frontend.id, frontend.peer_address.text(),

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "config/proxy_record.h"
 
@@ -99,7 +100,7 @@ nopaxos::MemberList seed_members(nopaxos::MemberList logged, const Config& confi
 
 Config with_members(Config config, const nopaxos::MemberList& list) {
   if (list.version() <= config.members_version) return config;
-  config.members_version = list.version();
+  const nopaxos::MembersVersion file = std::exchange(config.members_version, list.version());
   take_seats(config.replicas, list.replicas, [&](const nopaxos::Seat& seat, const Replica& before) {
     const net::HostPort address = address_or_none(seat.address);
     for (const Spare& spare : config.spares) {
@@ -119,7 +120,9 @@ Config with_members(Config config, const nopaxos::MemberList& list) {
   const ProxyRecord record(list);
   for (std::size_t index = 0; index < config.proxies.size(); ++index) {
     Proxy& proxy = config.proxies[index];
-    if ((list.removed_proxies >> index & 1) != 0 || record.has_removed(index, proxy)) proxy = {};
+    if ((list.removed_proxies >> index & 1) != 0 || record.has_removed(index, proxy, file)) {
+      proxy = {};
+    }
   }
   count_members(config);
   return config;

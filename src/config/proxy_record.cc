@@ -11,6 +11,7 @@ namespace tidelock::config {
 namespace {
 
 // An entry is one varint of at most four bytes: the hash, the index, and a bit for a removal.
+// An addition has its `reused_in` after that.
 constexpr int kProxyHashBits = 21;
 // Stands for a record that has lost its last entry, since the leader refuses a list that drops it.
 constexpr std::uint64_t kNoProxyEntries = 0;
@@ -29,11 +30,13 @@ ProxyRecord::ProxyRecord(const nopaxos::MemberList& list)
     if (!in.ok() || word == kNoProxyEntries) break;
     entries_.push_back({static_cast<std::uint8_t>(word / 2 % nopaxos::kMaxProxies), word % 2 == 1,
                         static_cast<std::uint32_t>(word / 2 / nopaxos::kMaxProxies)});
+    if (!entries_.back().removed) entries_.back().reused_in = {in.varint()};
   }
 }
 
-void ProxyRecord::add(std::uint8_t index, const Proxy& proxy) {
-  entries_.push_back({index, false, hash_of_addresses(proxy)});
+void ProxyRecord::add(std::uint8_t index, const Proxy& proxy, nopaxos::MembersVersion version) {
+  entries_.push_back({index, false, hash_of_addresses(proxy),
+                      names_removed(index) ? version : nopaxos::MembersVersion{}});
 }
 
 // A proxy may have moved since its addition, so both of its addresses are kept.
@@ -62,8 +65,9 @@ void ProxyRecord::store_in(nopaxos::MemberList& list) const {
   for (std::span kept(entries_);; kept = kept.subspan(1)) {
     bytes.clear();
     if (kept.empty() && was_logged_) wire::put(bytes, kNoProxyEntries);
-    for (const auto& [index, removed, hash] : kept) {
+    for (const auto& [index, removed, hash, reused_in] : kept) {
       wire::put(bytes, std::uint64_t{(hash * nopaxos::kMaxProxies + index) * 2 + removed});
+      if (!removed) wire::put(bytes, reused_in.value);
     }
     if (kept.empty() || wire::encode(list).size() <= nopaxos::kMaxMemberListBytes) return;
   }
@@ -77,11 +81,15 @@ std::optional<std::uint8_t> ProxyRecord::index_of(const Proxy& proxy) const {
   return std::nullopt;
 }
 
-bool ProxyRecord::has_removed(std::uint8_t index, const Proxy& proxy) const {
-  const auto has = [&](bool removed) {
-    return std::ranges::count(entries_, Entry{index, removed, hash_of_addresses(proxy)}) > 0;
+bool ProxyRecord::has_removed(std::uint8_t index, const Proxy& proxy,
+                              nopaxos::MembersVersion file) const {
+  const std::uint32_t hash = hash_of_addresses(proxy);
+  const auto is_successor = [&](const Entry& entry) {
+    return entry.index == index && !entry.removed &&
+           (entry.hash == hash || entry.reused_in <= file);
   };
-  return has(true) && !has(false);
+  return std::ranges::count(entries_, Entry{index, true, hash}) > 0 &&
+         std::ranges::none_of(entries_, is_successor);
 }
 
 bool ProxyRecord::names_removed(std::uint8_t index) const {

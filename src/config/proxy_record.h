@@ -15,7 +15,8 @@ class ProxyRecord {
  public:
   explicit ProxyRecord(const nopaxos::MemberList& list);
 
-  void add(std::uint8_t index, const Proxy& proxy);
+  // `version` is that of the list which adds it.
+  void add(std::uint8_t index, const Proxy& proxy, nopaxos::MembersVersion version);
   // `proxy` is vacant if the caller's file lacks it.
   void remove(std::uint8_t index, const Proxy& proxy);
   // For the removal of a proxy whose addresses are not known.
@@ -25,8 +26,10 @@ class ProxyRecord {
 
   // The index with which `proxy` was added, unless it has been removed.
   [[nodiscard]] std::optional<std::uint8_t> index_of(const Proxy& proxy) const;
-  // False while it is back at those addresses.
-  [[nodiscard]] bool has_removed(std::uint8_t index, const Proxy& proxy) const;
+  // Whether this entry of a file with that version is a removed proxy, and not its successor. The
+  // successor may have been added at the same addresses, or have moved there since.
+  [[nodiscard]] bool has_removed(std::uint8_t index, const Proxy& proxy,
+                                 nopaxos::MembersVersion file) const;
   // Whether the proxy that was removed from this index would exit beside a successor.
   [[nodiscard]] bool names_removed(std::uint8_t index) const;
 
@@ -35,6 +38,7 @@ class ProxyRecord {
     std::uint8_t index = 0;
     bool removed = false;
     std::uint32_t hash = 0;
+    nopaxos::MembersVersion reused_in{};  // Only of an addition that followed a removal.
 
     friend bool operator==(const Entry&, const Entry&) = default;
   };

@@ -164,6 +164,26 @@ def unmoved_proxies() -> None:
     verdict(indexes == [0, 0], f"their successors got the indexes {indexes}")
 
 
+def moved_back() -> None:
+    """M1: a proxy moves, as docs/runbook.md says, to the machine that had its index before. The members then change."""
+    site = Site()
+    first = site.desk.add("proxy")
+    first_text = first.config.read_text()
+    second = remove_and_succeed(0, site)
+    need(second.index == 0, "the index was not reused")
+    site.desk.edit(f'"{second.host}:', f'"{first.host}:')
+    other = Machine().copy_from(site.desk)
+    first.copy_from(site.desk).start()
+    site.desk.must("wait-healthy")
+    other.add("proxy")
+    exited = within(2, lambda: first.process.poll() is not None)
+    listed = 0 in site.desk.members("proxy")
+    first.stop()
+    first.config.write_text(first_text)
+    code = first.cli("proxy", 0, seconds=15).returncode
+    verdict(not exited and listed and code == 0, f"it exited: {bool(exited)}; it is listed: {listed}; with its first file it exited {code}")
+
+
 def rotation_after_a_removal() -> None:
     """D27: the other servers have just heard the removed replica."""
     site = Site(replicas=5)
@@ -329,6 +349,6 @@ def old_client_of_a_proxy() -> None:
 {"running-monitor": running_monitor, "shorter-names": shorter_names, "replaced-machine": replaced_machine,
  "old-client-of-a-proxy": old_client_of_a_proxy, "repeated": repeated, "old-address": old_address,
  "moved-proxy": lambda: moved_proxy(False), "heard-elsewhere": lambda: moved_proxy(True), "unmoved-proxies": unmoved_proxies,
- "added-again-twice": lambda: added_again(True), "rotation-after-a-removal": rotation_after_a_removal,
+ "moved-back": moved_back, "added-again-twice": lambda: added_again(True), "rotation-after-a-removal": rotation_after_a_removal,
  "commands": commands, "monitor": monitor, "addresses": addresses, "proxies": proxies, "removed": removed, "loss": loss,
  "lost-change": lost_change, "seven": seven, "added-again": added_again, "added-during-a-wait": added_during_a_wait}[sys.argv[1]]()

@@ -76,7 +76,7 @@ promises: audit-programs
 	@tools/install faults promises
 	@tests/promises/run
 	@tests/faults/judge holds busy_python.py
-	@for crowd in large-gangs small-gangs hand-offs; do tests/faults/judge holds crowd_beside_a_holder.py $$crowd || exit; done
+	@for crowd in large-gangs small-gangs hand-offs adoptions; do tests/faults/judge holds crowd_beside_a_holder.py $$crowd || exit; done
 
 audit-programs:
 	@tools/install build test audit

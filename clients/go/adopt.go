@@ -63,8 +63,16 @@ func (c *Client) Adopt(ctx context.Context, saved SavedHandle, options Options) 
 // adopt also gives the write that has spent the saved handle, if one has.
 func (c *Client) adopt(ctx context.Context, op adopt, options Options) (_ *Lease, spent *task, _ error) {
 	var patience keyPatience
+	c.adoptions.Add(1)
+	defer c.adoptions.Add(-1)
+	urgentAt := never // Until it has a ticket.
+	nextStep := func() *task {
+		t := newWrite(op).on(options.IfHeld)
+		t.urgentAt, t.ofSeveral = urgentAt, c.adoptions.Load() > 1
+		return t
+	}
 	for {
-		t, pause := newWrite(op).on(options.IfHeld), pollInterval
+		t, pause := nextStep(), pollInterval
 		t.waits = true // Even the first step may spend the handle, so it is resolved through any outage.
 		r, firstSent, err := c.session.run(ctx, t)
 		if spent == nil && err == nil && len(handlesWon(t.op, r)) > 0 {
@@ -81,19 +89,30 @@ func (c *Client) adopt(ctx context.Context, op adopt, options Options) (_ *Lease
 		case err == nil:
 			op.Secret = t.op.(adopt).Secret
 			op.Handle, pause = Handle{pending.Ticket, op.Secret}, least(pending.Remaining, pending.TTL/3)
-			if t.resumed {
+			if urgentAt = Now().Add(pending.TTL / 3); t.resumed {
 				continue // The ticket has had no poll since.
 			}
+			urgentAt = urgentAt.Add(pause)
 		case spent == nil || !isSilence(err):
 			return nil, spent, err
 		}
 		if !nap(pause, c.open.Done(), ctx.Done()) || c.open.Err() != nil {
 			if spent != nil && c.open.Err() == nil {
-				c.session.prolongTicket(newWrite(op).on(options.IfHeld))
+				c.session.prolongTicket(nextStep())
 			}
 			return nil, spent, waitIsOver(ctx)
 		}
 	}
+}
+
+// onPollDue promotes an adopter's poll. But the polls of several adoptions stay ordinary over a rate, since
+// together they could use up the share that renewals need.
+func (s *session) onPollDue(poll *task) {
+	if poll.urgentAt = s.now.Add(maxDeferral); !poll.ofSeveral || !s.isOverRate() {
+		poll.urgentAt = never
+		s.promote(poll)
+	}
+	s.setTimer(poll)
 }
 
 // prolongTicket sends a cancelled adoption's last poll, so that a retry has a whole TTL. It runs outside

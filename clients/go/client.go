@@ -34,6 +34,7 @@ type Client struct {
 	spenders rivals
 
 	pagePieces atomic.Int32 // For the pages of a list after its first.
+	adoptions  atomic.Int32 // That are under way.
 }
 
 // Open is New with the cluster's tidelock.toml as it stands.

@@ -126,7 +126,35 @@ func TestACancelledGangOfFreeNamesIsNeverBusy(t *testing.T) {
 	}
 }
 
-func TestWhatKeepsATicketIsUrgent(t *testing.T) {
-	equal(t, newWrite(adopt{Handle{1, 2}, 2}).urgent, true)
-	equal(t, newWrite(adopt{Handle{1, 2}, 3}).urgent, false)
+func TestAnAdoptersPollLeadsABacklog(t *testing.T) {
+	var w window
+	for i := 0; i < maxQueued; i++ {
+		w.enter(newRead(get{}))
+	}
+	poll := newWrite(adopt{Handle{1, 2}, 2})
+	equal(t, w.enter(newWrite(adopt{Handle{1, 2}, 3})), false)
+	equal(t, w.enter(poll), true)
+	w.noteCapacity(time.Minute, true, Now(), time.Second)
+	equal(t, w.stale.Len(), maxQueued)
+	equal(t, w.ordinary.Front().Value.(*task), poll)
+}
+
+func TestOverARateOnlyASoleAdoptersLatePollIsUrgent(t *testing.T) {
+	c := answeringByHand(t)
+	setRefusal := func(last *refusal) { c.session.do(func() { c.session.dispatcher.lastRefusal = last }) }
+	poll := func(token Token) sentWrite {
+		go c.Adopt(ctx, Handle{token, 2}.Saved(), Options{})
+		c.answer(c.next(), adoptionPending{Ticket: token + 1, TTL: 30 * time.Millisecond, Remaining: time.Hour})
+		return c.next()
+	}
+	setRefusal(&refusal{reason: deferredOverRate, at: Now().Add(time.Hour)})
+	equal(t, poll(1).urgent, false)
+	promoted := c.next()
+	equal(t, promoted.urgent, true)
+	c.answer(promoted, adoptionPending{Ticket: 2, TTL: time.Hour, Remaining: time.Hour})
+	equal(t, poll(3).urgent, false)
+	time.Sleep(100 * time.Millisecond)
+	c.session.do(func() { equal(t, c.session.window.hurried.Len(), 0) })
+	setRefusal(nil)
+	equal(t, c.next().urgent, true)
 }

@@ -9,9 +9,10 @@ type task struct {
 	body      []byte    // The encoded operation, or read.
 	work      int64
 	urgent    bool
-	urgentAt  Instant // When a renewal falls due. Otherwise never.
+	urgentAt  Instant // When a renewal or an adopter's poll falls due. Otherwise never.
 	safeUntil Instant // Of the Lease that it renews, or never. A Lease's renewal is never refused.
 	waits     bool    // It is a waiter's, and is resolved for as long as its context lasts.
+	ofSeveral bool    // It is the poll of an adopter whose client has other adoptions.
 	leaves    string  // The name whose line it takes a place out of, if any.
 	turnsName string  // Of a confirm, after giveBackTurn.
 
@@ -78,7 +79,7 @@ func newRead(r request) *task {
 }
 
 func newWrite(op operation) *task {
-	return &task{op: op, body: encode(op), work: workOf(op), urgent: presentsTicket(op), urgentAt: never, safeUntil: never}
+	return &task{op: op, body: encode(op), work: workOf(op), urgentAt: never, safeUntil: never}
 }
 
 // presentsTicket is true of an adopter's poll, without which the ticket would lapse behind a backlog.
@@ -122,7 +123,9 @@ func (t *task) silent() reply {
 func (t *task) ring() {
 	if s := t.session; s.now >= t.expiresAt {
 		s.expire(t)
-	} else {
+	} else if _, renews := t.op.(renew); renews {
 		s.onRenewalDue(t)
+	} else {
+		s.onPollDue(t)
 	}
 }

@@ -92,6 +92,11 @@ func (t *task) moveTo(list *linked.List) {
 func (w *window) enter(t *task) bool {
 	exempt := t.releases() || t.safeUntil != never
 	switch {
+	case presentsTicket(t.op):
+		last := w.ordinary.Back()
+		if t.moveTo(&w.ordinary); last != nil && !presentsTicket(last.Value.(*task).op) {
+			w.ordinary.MoveToFront(t.element) // While only polls wait, they keep their order.
+		}
 	case t.urgent && (exempt || w.urgent.Len() < maxQueued):
 		w.urgent.add(t)
 	case !t.urgent && (exempt || w.ordinary.Len()+w.stale.Len() < maxQueued):

@@ -18,6 +18,7 @@ bool is_denial(const Reply& reply) {
 Acquirer::Wait Acquirer::adopt(leases::Handle lease, Instant now, Claim claim) {
   const auto attempt = begin({}, {}, std::move(claim));
   attempt->wait_until = kNever;
+  ++adoptions_;
   ask(attempt, leases::Adopt{lease, new_secret()}, now);
   return &*attempt;
 }
@@ -48,6 +49,7 @@ void Acquirer::on_not_adopted(Attempts::iterator attempt, const Reply& reply, bo
     next.handle = {pending->ticket, next.secret};
     attempt->last_reply = reply;
     pause = pending->pause();
+    attempt->poll_urgent_at = reply.ended + pause + pending->ttl / 3;
   } else if (awaits_key) {
     attempt->last_reply = reply;
   } else if (reply.outcome == Outcome::kDone || attempt->effect != Effect::kDone) {
@@ -57,7 +59,10 @@ void Acquirer::on_not_adopted(Attempts::iterator attempt, const Reply& reply, bo
   }
   attempt->timer.emplace(client_.connection().schedule(), [this, attempt, give_up](Instant now) {
     if (attempt->asking) return;
-    if (attempt->waits(now)) return ask(attempt, attempt->operation, now);
+    if (attempt->waits(now)) {
+      return attempt->effect == Effect::kDone ? poll_ticket(attempt, now)
+                                              : ask(attempt, attempt->operation, now);
+    }
     if (attempt->leaves_unclaimed && attempt->effect == Effect::kDone)
       prolong_ticket(*attempt, now);
     give_up(now);
@@ -65,12 +70,22 @@ void Acquirer::on_not_adopted(Attempts::iterator attempt, const Reply& reply, bo
   attempt->timer->set(std::min(reply.ended + pause, std::max(attempt->wait_until, reply.ended)));
 }
 
+void Acquirer::poll_ticket(Attempts::iterator attempt, Instant now) {
+  attempt->asking = true;
+  client_.poll_ticket(on_condition(attempt->claim.condition, attempt->operation),
+                      attempt->poll_urgent_at, adoptions_ > 1,
+                      std::bind_front(&Attempt::waits, &*attempt), now,
+                      [this, attempt](const Reply& reply) { on_reply(attempt, reply); });
+}
+
 // A ticket lasts one TTL from its last poll. This poll gives all of that to the caller's retry.
 void Acquirer::prolong_ticket(const Attempt& attempt, Instant now) {
-  client_.ask(on_condition(attempt.claim.condition, attempt.operation), nopaxos::Priority::kUrgent,
-              {}, now, [this, poll = attempt.operation](const Reply& reply) {
-                if (reply.as<leases::Adopted>() != nullptr) client_.unclaimed().keep({poll, reply});
-              });
+  client_.poll_ticket(on_condition(attempt.claim.condition, attempt.operation),
+                      attempt.poll_urgent_at, adoptions_ > 1, {}, now,
+                      [this, poll = attempt.operation](const Reply& reply) {
+                        if (reply.as<leases::Adopted>() != nullptr)
+                          client_.unclaimed().keep({poll, reply});
+                      });
 }
 
 }  // namespace tidelock::client

@@ -38,8 +38,8 @@ void Client::set_aside(Instant deadline) {
   Tasks aside;
   for (auto next = queue.begin(); next != queue.end() && next->deadline < deadline;) {
     const auto task = next++;
-    // A later request must not overtake the end of a lease.
-    task->stale = !task->gives_up;
+    // A later request must not overtake the end of a lease, and a ticket cannot wait.
+    task->stale = !task->gives_up && !task->polls_ticket;
     if (task->stale) aside.splice(aside.end(), queue, task);
   }
   if (aside.empty()) return;

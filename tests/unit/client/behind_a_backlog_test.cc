@@ -7,9 +7,9 @@ namespace tidelock::client {
 namespace {
 
 struct BehindABacklog : ::testing::Test {
-  // At this rate the backlog takes 15 s.
-  void begin_backlog() {
-    world.rate = 200;
+  // At a rate of 200 the backlog takes 15 s.
+  void begin_backlog(int rate = 200) {
+    world.rate = rate;
     for (int i = 0; i < 3000; ++i) ada.write(take("other/" + std::to_string(i)));
     world.run_for(10ms);
   }
@@ -39,6 +39,19 @@ struct BehindABacklog : ::testing::Test {
     world.run_for(4s);
     return !*rival;
   }
+  Later<Acquired> adopt(const Holding& lease) {
+    auto later = std::make_shared<std::optional<Acquired>>();
+    ada.acquirer.adopt(lease.handle(), world.now, ada.claim(later));
+    return later;
+  }
+  bool adopter_keeps_rival_out(const std::function<void()>& delay, int other_adoptions = 1) {
+    for (int i = 0; i < other_adoptions; ++i) adopt(*bob.hold(std::to_string(i), 1min));
+    const auto adoption = adopt(*bob.hold("a", 3s));
+    const auto rival = world.user().acquire("a", 1min, 1min);
+    world.run_for(200ms);
+    delay();
+    return world.await(adoption).holdings.size() == 1 && !*rival;
+  }
   Duration longest_renewal(const Holding& lease) {
     Duration longest{};
     for (int i = 0; i < 20; ++i, world.run_for(330ms)) {
@@ -61,6 +74,38 @@ TEST_F(BehindABacklog, AGangKeepsItsPlaces) {
 
 TEST_F(BehindABacklog, OfOtherClientsAGangKeepsItsPlaces) {
   EXPECT_TRUE(gang_stays_first([&] { world.ordinary_calls_wait = 4s; }));
+}
+
+TEST_F(BehindABacklog, AnAdopterKeepsItsTicket) {
+  EXPECT_TRUE(adopter_keeps_rival_out([&] { begin_backlog(); }));
+}
+
+TEST_F(BehindABacklog, ThatFillsTheQueueAnAdopterKeepsItsTicket) {
+  EXPECT_TRUE(adopter_keeps_rival_out([&] {
+    for (int i = 0; i < 6; ++i) begin_backlog();
+  }));
+}
+
+TEST_F(BehindABacklog, OfOtherClientsAnAdopterKeepsItsTicket) {
+  EXPECT_TRUE(adopter_keeps_rival_out([&] { world.ordinary_calls_wait = 4s; }));
+}
+
+TEST_F(BehindABacklog, OverATinyRateASoleAdopterKeepsItsTicket) {
+  world.await(adopt(*bob.hold("adopted", 1s)));
+  EXPECT_TRUE(adopter_keeps_rival_out([&] { begin_backlog(20); }, /*other_adoptions=*/0));
+}
+
+TEST_F(BehindABacklog, OverATinyRateOneOfTwoAdoptersKeepsItsTicket) {
+  KNOWN_ISSUE(adopter_keeps_rival_out([&] { begin_backlog(20); }));
+}
+
+TEST_F(BehindABacklog, OverARateAdoptersNeverRankWithRenewals) {
+  for (int i = 0; i < 400; ++i) adopt(*bob.hold(std::to_string(i), 30s));
+  world.run_for(1s);
+  world.rate = 20;
+  world.run_for(25s);
+  EXPECT_GE(ada.calls.ordinary.size(), 800);
+  EXPECT_EQ(ada.calls.urgent.size(), 0);
 }
 
 TEST_F(BehindABacklog, ALeaseIsPassedOnBeforeItExpires) {

@@ -122,15 +122,6 @@ TEST_F(Successors, AnUnknownPollLeavesTheTicketToItsCaller) {
   EXPECT_TRUE(world.await(bob.write(poll)).as<leases::Adopted>());
 }
 
-TEST_F(Successors, WhatKeepsATicketIsUrgent) {
-  const auto old = ada.hold("a", 3s);
-  const auto adoption = adopt(bob, old->handle());
-  world.run_for(10ms);
-  bob.calls = {};
-  ASSERT_EQ(world.await(adoption).holdings.size(), 1);
-  EXPECT_EQ(bob.calls.ordinary.size(), 0);
-}
-
 TEST_F(Successors, APreemptorThatJoinsTheLineAgainRevokesNobody) {
   const auto victim = ada.hold("a", 10s);
   const auto first = preempt(bob);

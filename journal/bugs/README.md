@@ -309,6 +309,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [spares-with-old-news](spares-with-old-news.md): a spare missed new addresses and zones, and its note was lost or went stale.
 - [a-spare-that-dies-as-it-votes](a-spare-that-dies-as-it-votes.md): a replacement raises the majority for a moment (open).
 - [a-proxys-index-was-not-reused](a-proxys-index-was-not-reused.md): the log knew a proxy only by its index.
+- [a-removed-replica-held-up-a-rotation](a-removed-replica-held-up-a-rotation.md): steps that need every server waited for one that had left.
 - [a-repeated-addition-failed](a-repeated-addition-failed.md): only `add-replica` looked for an earlier run's work.
 - [a-slow-disk-delayed-an-exit](a-slow-disk-delayed-an-exit.md): three waits each had their own limit.
 - [spares-that-misjudged-their-place](spares-that-misjudged-their-place.md): a spare took an outdated file's word, and a removed one ran on.
@@ -327,7 +328,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-roll-back-revived-a-key](a-roll-back-revived-a-key.md): the `accept-loss` of 0.2.0 knew nothing of a later release's revocations.
 - [records-that-were-stray-or-unread](records-that-were-stray-or-unread.md): a refused raise left a record of the longest TTL, and `init` read none.
 - [a-replaced-machine-that-stopped-elections](a-replaced-machine-that-stopped-elections.md): its pre-vote passed for its successor's.
-- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` drops the end of the log, and why executing it was undone.
+- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` dropped the end of the log; a fix that was undone, and one that takes only restrictions.
+- [a-grace-for-a-key-that-nobody-had](a-grace-for-a-key-that-nobody-had.md): after a restore, the second rotation was refused.
 - [an-edit-before-the-first-start](an-edit-before-the-first-start.md): an edit of `max_ttl` after `init` passed by the record.
 - [a-peer-asked-for-a-damaged-entry](a-peer-asked-for-a-damaged-entry.md): a replica with a sound state exited.
 - [an-offer-before-the-refusal](an-offer-before-the-refusal.md): `accept-loss` could offer its code beside a live server.

@@ -231,6 +231,30 @@ def test_a_generator_keeps_its_name_if_an_older_tasks_doubt_closes_it(name: str)
     asyncio.run(story())
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue: it looks like a peaceful close")
+def test_a_generators_tasks_stop_if_an_older_tasks_doubt_closes_it(name: str) -> None:
+    async def story() -> None:
+        async def rows() -> AsyncGenerator[None, None]:
+            async with lease:
+                yield
+
+        async def older() -> None:
+            async with other:
+                await doubt(other)
+
+        async with granted(name) as lease, granted(f"{name}/other") as other:
+            task = asyncio.create_task(older())
+            with pytest.raises(errors.InDoubtError):
+                async with contextlib.aclosing(rows()) as source:
+                    await anext(source)
+                    work = asyncio.create_task(asyncio.sleep(LONG))
+                    await task
+            await asyncio.wait([work], timeout=1)
+            assert work.cancelled()
+
+    asyncio.run(story())
+
+
 @pytest.mark.parametrize("opened", ["before-the-client", "before-the-block", "in-the-block"])
 def test_a_connection_joins_no_block_that_merely_resumes_it(name: str, opened: str) -> None:
     async def story() -> None:

@@ -63,7 +63,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [wrong-number-of-replicas](wrong-number-of-replicas.md): a client that worked under some leaders only.
 - [busy-go](busy-go.md): goroutines that compute delay a derived context's end, and starve the renewals.
 - [a-hub-in-the-librarys-thread](a-hub-in-the-librarys-thread.md): a Python program with green sockets could crash as it exited.
-- [an-unrelated-doubt-kept-a-name](an-unrelated-doubt-kept-a-name.md): a closed generator kept its name for a TTL.
+- [an-unrelated-doubt-kept-a-name](an-unrelated-doubt-kept-a-name.md): a closed generator keeps its name for a TTL.
 - [busy-python](busy-python.md): threads that compute starved the renewals, which a child process now sends.
 - [a-burst-of-python-calls](a-burst-of-python-calls.md): a `gather` of 30,000 reads expired its own leases; one of 50,000 still does.
 - [a-block-outran-its-doubt](a-block-outran-its-doubt.md): a Python block could end as if it had never been in doubt.

@@ -21,7 +21,7 @@ class Operator {
            Duration for_names = AddressBook::kFirstLookupsTimeout);
 
   // From now on, each survey tells the servers that this idle spare runs, and which keys it has.
-  void speak_for_spare(std::uint8_t index) { spare_ = index; }
+  void speak_for_spare(std::optional<std::uint8_t> index) { spare_ = index; }
 
   // Returns when every server has answered or proved to be down, or after `patience`. It waits up
   // to 2 s for a server whose answer to an earlier survey came too late.

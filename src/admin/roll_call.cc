@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "admin/old_servers.h"
+#include "admin/spare.h"
+#include "base/error.h"
 
 namespace tidelock::server {
 namespace {
@@ -14,6 +16,8 @@ std::string labels_of(const std::vector<Member>& members) {
   std::ranges::transform(members, std::back_inserter(labels), &Member::label);
   return fmt::format("{}", fmt::join(labels, ","));
 }
+
+std::string spare_label(std::size_t index) { return fmt::format("spare-{}", index); }
 
 // Whether a server that answered us hears, as that replica, a process which did not answer us. That
 // process is cut off from this machine, or its host name leads elsewhere from here.
@@ -63,6 +67,23 @@ std::vector<Member> roll_of(const config::Config& config) {
   return roll;
 }
 
+void Destroyed::add(const std::string& label, const config::Config& config) {
+  const std::vector<Member> roll = roll_of(config);
+  if (const auto found = std::ranges::find(roll, label, &Member::label); found != roll.end()) {
+    members.insert(*found);
+    return;
+  }
+  for (std::size_t index = 0; index < config.spares.size(); ++index) {
+    if (config.spares[index].vacant() || label != spare_label(index)) continue;
+    spares.insert(index);
+    return;
+  }
+  throw Error(
+      "--destroyed takes this configuration's replicas, sequencers and spares, such as replica-0, "
+      "and not {}",
+      label);
+}
+
 std::vector<Member> with_other_members(const ClusterStatus& status, const config::Config& config) {
   std::vector<Member> others = roll_of(config);
   std::erase_if(others, [&](Member member) {
@@ -74,14 +95,14 @@ std::vector<Member> with_other_members(const ClusterStatus& status, const config
 
 std::optional<std::string> objection_from_roll_call(const ClusterStatus& status,
                                                     const config::Config& config,
-                                                    const std::set<Member>& destroyed) {
+                                                    const Destroyed& destroyed) {
   if (const std::vector<Member> others = with_other_members(status, config); !others.empty()) {
     return fmt::format(
         "the replicas' addresses on {} differ from this configuration's. Use the present "
         "configuration. If this is it, copy it to those servers, and add --reload",
         labels_of(others));
   }
-  for (const Member member : destroyed) {
+  for (const Member member : destroyed.members) {
     if (!status.process(member)) continue;
     return fmt::format("{} is named as destroyed, but it answers", member.name());
   }
@@ -98,15 +119,31 @@ std::optional<std::string> objection_from_roll_call(const ClusterStatus& status,
     return "a spare runs as a replica, and the disks that answer do not know of it. Stop that "
            "spare, or run this with a configuration that lists it as a replica";
   }
-  std::vector<Member> silent = roll_of(config);
-  std::erase_if(silent, [&](Member member) { return status.process(member); });
-  if (silent.size() == destroyed.size()) return std::nullopt;
+  std::vector<std::string> silent;
+  bool all_named = true;
+  for (const Member member : roll_of(config)) {
+    if (status.process(member)) continue;
+    silent.push_back(member.label());
+    all_named = all_named && destroyed.members.contains(member);
+  }
+  // A closed port is enough for `restore`, which gives up every disk. Here the disk behind that
+  // port may be the only current one.
+  const std::vector<std::uint8_t> spares = unheard_spares(status, config);
+  for (const std::uint8_t index : spares) {
+    silent.push_back(spare_label(index));
+    all_named = all_named && destroyed.spares.contains(index);
+  }
+  if (all_named) return std::nullopt;
   return fmt::format(
       "there was no answer from {0}. Start them, with empty directories if need be, and check that "
-      "this configuration is the present one. IF THEY ARE ONLY CUT OFF, OR HAVE MOVED, A LEASE "
+      "this configuration is the present one. {1}IF THEY ARE ONLY CUT OFF, OR HAVE MOVED, A LEASE "
       "MAY GET TWO HOLDERS. If they are destroyed, or will stay stopped until the others serve, "
       "add: --destroyed {0}",
-      labels_of(silent));
+      fmt::join(silent, ","),
+      spares.empty() ? ""
+                     : "A spare may have become a replica, and have the latest data, so naming it "
+                       "gives up its disk. If a spare runs and is still listed, see its log; one "
+                       "of release 0.3.0 must be named even if it is idle. ");
 }
 
 }  // namespace tidelock::server

@@ -18,9 +18,21 @@ namespace tidelock::server {
 [[nodiscard]] std::vector<Member> with_other_members(const ClusterStatus& status,
                                                      const config::Config& config);
 
+// The operator's word that these cannot answer, and that their disks may be given up.
+struct Destroyed {
+  std::set<Member> members;
+  std::set<std::uint8_t> spares;
+
+  // Takes a label, such as replica-3 or spare-0. Throws Error if `config` has no such server.
+  void add(const std::string& label, const config::Config& config);
+  [[nodiscard]] bool empty() const { return members.empty() && spares.empty(); }
+};
+
 // Nothing if each server on the roll either answered and has the same members as `config`, or is
-// named as `destroyed`, and none hears a replica other than those that answered.
-[[nodiscard]] std::optional<std::string> objection_from_roll_call(
-    const ClusterStatus& status, const config::Config& config, const std::set<Member>& destroyed);
+// named as `destroyed`, and none hears a replica other than those that answered. Each spare must
+// be heard as idle, or be named too.
+[[nodiscard]] std::optional<std::string> objection_from_roll_call(const ClusterStatus& status,
+                                                                  const config::Config& config,
+                                                                  const Destroyed& destroyed);
 
 }  // namespace tidelock::server

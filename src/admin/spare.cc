@@ -140,6 +140,9 @@ class SpareLookout {
       const std::optional saved = line_->admin.ask_for_members();
       if (saved && saved->version() >= members_.version()) members_ = *saved;
       refresh();
+      // `accept-loss` takes a visit as proof that this disk is no replica's.
+      const bool is_idle = !holds_data(spare().machine);
+      line_->admin.speak_for_spare(is_idle ? std::optional<std::uint8_t>(index_) : std::nullopt);
       step(line_->admin.survey(line_->admin.survey_patience()));
       problem_.clear();
     } catch (const std::runtime_error& error) {
@@ -167,7 +170,6 @@ class SpareLookout {
     if (line_ && format(present, file_) == format(config(), file_)) return;
     std::ignore = spare_in(present, index_, file_);
     line_ = std::make_unique<Line>(std::move(present));
-    line_->admin.speak_for_spare(index_);
   }
 
   const config::Path file_;

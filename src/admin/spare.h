@@ -19,7 +19,8 @@ void run_spare(Invocation invocation, std::size_t index, void (*serve)(const Set
                                                        const ClusterStatus& status,
                                                        const config::Config& config);
 
-// The file's idle spares that no replica has just heard. Each is down, or of release 0.3.0.
+// The file's spares that are not among its replicas, and that no replica has just heard as idle.
+// Each is down, cut off, of release 0.3.0, or holds a replica's data.
 [[nodiscard]] std::vector<std::uint8_t> unheard_spares(const ClusterStatus& status,
                                                        const config::Config& config);
 

@@ -3,7 +3,7 @@
 **Found by:** the review of deb9149.
 
 Each case below has a twin: another run in which every running server and command sees exactly the same, and in which a promise makes it serve. So no rule can refuse one
-and keep the promise in the other. Each has a test that is expected to fail, and a line in the [known issues](../docs/known-issues.md). The tokens keep growing, except in the last, and beside old servers that never stop for 10 s.
+and keep the promise in the other. That does not make each case impossible to fix: for some, the second promise is a convenience that could be given up. [The table below](#where-each-case-stands) says which. Each has a test that is expected to fail, and a line in the [known issues](../docs/known-issues.md). The tokens keep growing, except in the last, and beside old servers that never stop for 10 s.
 An independent reader [tried to refute each argument](bugs/review-of-histories.md), and broke one. [Another](#a-second-attempt) narrowed that one further, and [a third](#a-third-attempt) two more.
 
 **Three disks forget unnoticed.** After a power cut, two empty disks, two that were behind, and an old copy answer. In the twin the copy is current, since the last
@@ -26,6 +26,15 @@ waits its own `max_ttl`, which cannot be shorter under the same keys, or [in the
 
 Counting the sequencers' dates too was worked through, and not built. It mends two wrong replicas, but a sequencer often shares a machine, and so a clock, with a replica. One wrong
 machine would then have two or three votes of four or five, and break the promise for one wrong date, which holds today.
+
+## Where each case stands
+
+An independent reader found that we had called some fixes impossible which we had only declined. The cases in this table **can** be closed, or narrowed, at a price. None of them has a proof that no fix exists.
+
+| case | what really looks the same | the fix that exists | why it is not in |
+|---|---|---|---|
+| A new cluster with keys from another place | A first cluster, and one that replaces another. That proves only that a false `--first` cannot be caught. | Without `--first`, grant nothing until `shorten-wait`. | [Tried](#a-fifth-attempt). Every script with a plain `init` hangs. |
+| A stale record: a false `--record-is-gone`, a raise by 0.3.0, a rollback, or [a lost raise](bugs/a-restore-believed-the-backups-file.md) | The record's machine has the same files with and without the raise. | Never trust a record. | Every recovery then stalls until an operator states a TTL from memory, which can be false too. |
 
 ## A second attempt
 

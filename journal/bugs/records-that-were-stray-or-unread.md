@@ -9,7 +9,7 @@ Starting over in the folder of `init`, after a raise elsewhere, gave two holders
 `init` had been left out of the rule: it trusted `cluster.key.max-ttl-ms`, which can be stale, and erased the record unread.
 
 **Fix.** A new record is the command's last step. Until then the cluster has none, which is safe, since every recovery then waits for the operator.
-Every successor, `init` too, takes its wait from the record, and without one needs the operator's word. New keys in a folder either join its record or erase it, so `init` cannot be misled by the record of a cluster before the last.
+Every successor, `init` too, takes its wait from the record, and without one needs the operator's word. New keys in a folder either join its record or erase it. We held that `init` could then not be misled by the record of a cluster before the last, which was [wrong](starting-over-on-a-replicas-machine.md).
 
 **What it does not close.** A false `--record-is-gone`, a raise by the command of 0.3.0, and a machine that is rolled back still pass the record by.
 We considered logging that a record exists. But the cluster sees the same whether that machine is destroyed or only switched off, and the backup that is restored there is older than any such entry.

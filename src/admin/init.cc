@@ -178,6 +178,15 @@ void note_disk(const config::Config& config, std::uint8_t replica) {
   storage::sync_directory(file.parent_path());
 }
 
+// New keys here must know that they follow this cluster, and must not trust an earlier one's
+// record.
+void note_cluster(const config::Config& config) {
+  const TtlRecord record(config);
+  if (!record.is_writable()) return;
+  if (record.longest_ttl() && !record.longest_ttl(lineage_of(config))) record.erase();
+  record_max_ttl(config, config.limits.max_ttl);
+}
+
 // A second set of disks waits out its own max_ttl, which must therefore be the first set's too.
 void require_max_ttl_of(const seal::Keyring& keyring, const config::Config& config) {
   if (std::cmp_equal(config.limits.max_ttl.count(), keyring.max_ttl_ms)) return;
@@ -358,6 +367,7 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
         "empty directory. To start over, see \"Upgrades and restarts\" in docs/runbook.md",
         replica);
   }
+  note_cluster(config);
   const Residence home(disk, options.owner, config.replicas[replica].address.resolve());
   storage::format(disk, options.owner, net::system_entropy, snapshot, before_keys.has_value(),
                   keyring.least_version());

@@ -87,10 +87,6 @@ void require_unused(const config::Config& config) {
   require_no_data(config, all);
 }
 
-leases::Millis ceiling_of(const Backup& backup) {
-  return std::max(backup.label.limits.max_ttl, backup.state->limits().ttl_ceiling);
-}
-
 // Each machine makes its own disks, and all must begin with the same snapshot. This names the parts
 // of that snapshot that servers do not compare: the backup, the cluster version and the limits.
 std::string name_of_first_state(const config::Config& config, const Backup& backup) {
@@ -113,8 +109,9 @@ leases::Limits restored_limits(const config::Config& config, const Backup& backu
       config::set_limit(limits, if_new[i].name, if_new[i].text());
     }
   }
+  // The record elsewhere covers what the log allowed. The label has only the backup command's file.
   if (awaits_the_operator(config.limits.grants_from)) {
-    limits.max_ttl = std::min(limits.max_ttl, ceiling_of(backup));
+    limits.max_ttl = std::min(limits.max_ttl, backup.state->limits().ttl_ceiling);
   }
   return limits;
 }
@@ -145,8 +142,8 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
   }
   // Another cluster may have run here since the backup.
   const auto waiting = std::chrono::ceil<leases::Millis>(backup.state->census().grants_in);
-  const leases::Millis seen =
-      std::max({ceiling_of(backup), earlier_max_ttl(config), leases::outlasted_by(waiting)});
+  const leases::Millis seen = std::max({old.max_ttl, backup.state->limits().ttl_ceiling,
+                                        earlier_max_ttl(config), leases::outlasted_by(waiting)});
   const Lineage predecessor{backup.key_ids, old.counts_from};
   old.max_ttl = ttl_to_outlast(seen, config, predecessor);
   config.limits = successor_limits(config.limits, old, known, tokens_above);

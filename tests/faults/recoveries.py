@@ -167,6 +167,74 @@ def start_over_at_the_desk() -> None:
             f"up and init exited {[run.returncode for run in runs]}; up left a configuration: {left}")
 
 
+def start_over_at_a_replica(has_stale_record: bool) -> None:
+    """New keys are made on a machine that had only made its own disk, after a raise on the machine of `init`."""
+    other = Machine()
+    if has_stale_record:
+        other.must("init", "--first")
+        shell(f"cd {other.folder} && rm -r *.key *.toml replica-*")
+    home = Machine()
+    home.must("init", "--first")
+    other.copy_from(home).must("init", "--replica", 1)
+    up = home.spawn("up")
+    home.must("wait-healthy")
+    home.must("set-limit", "max_ttl", "1h")
+    up.terminate()
+    up.wait()
+    shell(f"cd {other.folder} && rm -r *.key replica-*")
+    run = other.cli("init")
+    (other.folder / "cluster.key.max-ttl-ms").unlink(missing_ok=True)
+    code = other.cli("init").returncode
+    verdict("no valid cluster.longest-ttl" in run.stderr and code == 0,
+            f"init exited {run.returncode} {last_line(run.stderr)}; on the operator's word, {code}")
+
+
+def edited_for_the_backup() -> None:
+    """The file of the backup command has a max_ttl that the cluster never had, and so no record knows."""
+    home, new = Machine(), Machine()
+    home.must("init", "--first")
+    text = home.config.read_text()
+    up = home.spawn("up")
+    home.must("wait-healthy")
+    home.config.write_text(text + '[limits]\nmax_ttl = "1h"\n')
+    home.must("backup", FOLDER / "backup")
+    up.terminate()
+    up.wait()
+    new.config.write_text(text + '[limits]\nmax_ttl = "2h"\n')
+    new.must("restore", FOLDER / "backup")
+    new.spawn("up")
+    limits = str(need(within(30, lambda: (run := new.cli("limits", "--json")).returncode == 0 and run.stdout), "no limits"))
+    verdict('"max_ttl_ms":600000,' in limits, limits)
+
+
+def lost_raise() -> None:
+    """A record is made after a raise was lost. A backup that has the raise can still be restored elsewhere."""
+    site, elsewhere = Site(max_ttl="2s"), Machine()
+    home, survivor = site.replicas[0], site.replicas[2]
+    survivor.stop(signal.SIGTERM)
+    shell(f"cp -a {survivor.data} {FOLDER}/image")
+    survivor.start()
+    site.desk.must("wait-healthy")
+    home.must("set-limit", "max_ttl", "1h")
+    site.desk.must("backup", FOLDER / "raised")
+    survivor.lose_power()
+    survivor.lose_disk()
+    shell(f"cp -a {FOLDER}/image/. {survivor.data} && rm {home.folder}/cluster.longest-ttl")
+    keep_only(survivor, site)
+    site.accept_loss()
+    site.desk.must("shorten-wait", "--longest-ttl", "2s")
+    record = site.desk.folder / "cluster.longest-ttl"
+    need(within(40, lambda: site.desk.must("set-limit", "max_leases", 5000, "--record-is-gone") and record.exists()), "no record")
+    site.desk.must("backup", FOLDER / "later")
+    for machine in site.servers():
+        machine.lose_power()
+    elsewhere.must("restore", FOLDER / "raised")
+    need('"1h"' in elsewhere.config.read_text(), "that cluster allows no long lease")
+    shell(f"rm {site.desk.folder}/*.key {site.desk.config}")
+    said = site.desk.must("restore", FOLDER / "later")
+    verdict("YOU RUN" in said or "above 1h" in said, last_line(said))
+
+
 def record_during_the_wait() -> None:
     """A cluster that was restored away from the record still waits out leases that its log knows nothing of."""
     site, new = Site(max_ttl="2s"), Machine()
@@ -286,6 +354,8 @@ def stopped_backup() -> None:
 
 {"refused-raise": refused_raise, "start-over": lambda: start_over(False), "start-over-beside-record": lambda: start_over(True),
  "start-over-at-the-desk": start_over_at_the_desk, "record-during-the-wait": record_during_the_wait,
+ "start-over-at-a-replica": lambda: start_over_at_a_replica(False), "stale-record": lambda: start_over_at_a_replica(True),
+ "edited-for-the-backup": edited_for_the_backup, "lost-raise": lost_raise,
  "last-writes": last_writes, "last-writes-elsewhere": last_writes_elsewhere,
  "kept-limit": kept_limit, "stopped-backup": stopped_backup,
  "many-closed-ports": many_closed_ports, "long-names": long_names, "removed-disk": removed_disk,

@@ -5,7 +5,7 @@ import sys
 import time
 from pathlib import Path
 
-from lab import BINARY, ROOT, finish, heal, last_line, need, shell, verdict, within
+from lab import BINARY, FOLDER, ROOT, finish, heal, last_line, need, shell, verdict, within
 from separate_files import Machine, Site
 
 OLD = ROOT / "build-released/build/tidelock"
@@ -91,6 +91,22 @@ def shared_file(role: str = "proxy") -> None:
     verdict(run.returncode == 0, f"with the file that add-{role} wrote, the old command exited {run.returncode} {last_line(run.stderr)}")
 
 
+def restored() -> None:
+    """N2: the old release restores a backup, and this one is the first to run those disks."""
+    site, backup = Site(program=OLD), FOLDER / "backup"
+    old_desk = Machine(program=OLD).copy_from(site.desk)
+    old_desk.must("add-principal", "scripts", FOLDER / "scripts.key", "--hold", "scripts/")
+    old_desk.must("backup", backup)
+    for server in site.servers():
+        server.stop()
+    machine = Machine(program=OLD)
+    machine.must("restore", backup)
+    machine.program = BINARY
+    machine.spawn("up")
+    run = machine.persist("principals")
+    verdict("scripts" in run.stdout, f"principals exited {run.returncode} {last_line(run.stderr)}")
+
+
 def empty_all_but_the_first(site: Site) -> None:
     for replica in site.replicas[1:]:
         replica.lose_power()
@@ -136,4 +152,4 @@ def suspended_key(old_frontends: bool = False) -> None:
 {"ended-keys": ended_keys, "suspended-key": suspended_key, "old-frontends": lambda: suspended_key(True),
  "unlisted-proxy": unlisted_proxy, "going-back": going_back, "early-holder": lambda: quiet_holder(OLD),
  "late-holder": lambda: quiet_holder(BINARY), "unmarked-holder": lambda: quiet_holder(NEXT), "refused-spare": refused_spare,
- "shared-file": shared_file, "sequencers-file": lambda: shared_file("sequencer")}[sys.argv[1]]()
+ "restored": restored, "shared-file": shared_file, "sequencers-file": lambda: shared_file("sequencer")}[sys.argv[1]]()

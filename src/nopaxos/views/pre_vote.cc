@@ -92,7 +92,8 @@ bool PreVote::has_heard_a_quorum(const Suspicion& own) const {
   const auto count = [&](ReplicaIndex place, const Suspicion& word) {
     if (!group.voters[place]) return;
     // Beside saved writes, a disk with no log may be from a second `init`, whatever it believes.
-    const bool is_blank = word.birth == Digest{} && saved != Slot{};
+    // One from `restore` has no log either, but its snapshot is no evidence against its like.
+    const bool is_blank = word.birth == Digest{} && word.saved < saved;
     tally.add(is_blank ? Trust::kLost : word.trust,
               context_.trusted_disk(place).incarnation == word.incarnation);
   };

@@ -219,6 +219,15 @@ void Client::release_by_secret(const leases::Get& holders, leases::Secret secret
   read(holders, now, [=, this](const Reply& reply) {
     if (reply.abandoned) return;
     if (reply.outcome == Outcome::kUnknown) return release_by_secret(holders, secret, reply.ended);
+    if (reply.outcome == Outcome::kNotExecuted) {
+      // A full queue or a refused registration ends the read at once, so the next one waits.
+      const auto pause = rereads_.emplace(rereads_.end());
+      pause->emplace(connection_.schedule(), [=, this](Instant at) {
+        rereads_.erase(pause);
+        release_by_secret(holders, secret, at);
+      });
+      return (*pause)->set(reply.ended + kRegisterBackoff);
+    }
     const auto* page = reply.as<leases::Lease>();
     if (page == nullptr || page->holders.empty()) return;
     for (const leases::Holder& holder : page->holders) {

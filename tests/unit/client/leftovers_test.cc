@@ -25,6 +25,29 @@ TEST(Leftovers, WhatAnUnknownCallWonIsGivenBackThoughItsClientWasEvicted) {
   EXPECT_TRUE(is_given_back_after(2min));
 }
 
+// Its read for the name's holders is refused along with the registration.
+TEST(Leftovers, WhatAnUnknownCallWonIsGivenBackThoughTheEvictedClientMustWaitForRoom) {
+  World world({.client_idle = 1min, .max_clients = 1});
+  World::User& ada = world.user();
+  ada.deaf = true;
+  ada.acquire("printer", 10min);
+  world.run_until([&] { return world.service.census().leases == 1; });
+  ada.mute = true;
+  world.run_for(2min);
+  World::User& rival = world.user();
+  ada.write(leases::Release{{{99}, {7}}});  // It stays queued, and asks for an identity.
+  ada.deaf = ada.mute = false;
+  ada.datagrams = 0;
+  world.run_for(5s);
+  ASSERT_EQ(world.service.census().leases, 1);
+  EXPECT_LT(ada.datagrams, 50) << "it pauses between its tries";
+
+  rival.client.leave(world.now);
+  world.run_for(30s);
+  EXPECT_EQ(world.service.census().leases, 0);
+  EXPECT_TRUE(ada.client.idle());
+}
+
 TEST(Leftovers, AnEvictedClientGivesBackItsOwnShareAndNoOther) {
   World world({.client_idle = 1min});
   World::User& ada = world.user();

@@ -317,6 +317,29 @@ TEST_F(DeferredChanges, AListingNamesTheAdopterOfAMemberAtOnce) {
 
 TEST_F(DeferredChanges, AMembersTransferHasItsDateThoughDozensFollowInOneLap) {
   const WallTime date = std::chrono::sys_days(std::chrono::year(2027) / 1 / 8);
+  Job job(ada, "job", machines(kMaxGang));
+  ASSERT_EQ(win(job, "job").size(), kMaxGang);
+  for (int i = 0; i < 20; ++i) {
+    // The write should make this member follow, so that the next transfer ends its token.
+    if (i == 10) as<Busy>(bob.try_acquire("m/9999"));
+    service.machine.note_date(date + i * 1ms);
+    const Token ticket = as<Transferred>(ada.write(Transfer{job.lease, {9}})).ticket;
+    job.lease = {as<Granted>(ada.write(Redeem{{ticket, {9}}, {10}, 1min})).token, {10}};
+  }
+  service.pass(1s);
+  const std::vector told = told_of("m/9999");
+  ASSERT_EQ(told.at(1).event, Event::kTransferred);
+  ASSERT_EQ(told[1].time, date);
+  ASSERT_EQ(told.back().time, date + 19ms);
+  if (told.size() > 3) {  // The trail may omit that tenure, but it must never misdate it.
+    ASSERT_EQ(told[3].event, Event::kTransferred);
+    ASSERT_EQ(told[3].time, date + 10ms);
+  }
+  KNOWN_ISSUE(told.size() > 3);
+}
+
+TEST_F(DeferredChanges, EachTenureOfAMemberHasItsLengthThoughDozensFollowInOneLap) {
+  const WallTime date = std::chrono::sys_days(std::chrono::year(2027) / 1 / 8);
   service.machine.note_date(date - 1ms);
   Job job(ada, "job", machines(kMaxGang, 10'000));
   ASSERT_EQ(win(job, "job").size(), kMaxGang);

@@ -42,6 +42,23 @@ TEST_F(GangCounts, OneThatPassesToAnotherPrincipalCountsOnce) {
 TEST_F(GangCounts, OneThatPassesToAnotherPrincipalAndBackCountsOnce) {
   User owner = user_with({{{Right::kHold, ""}}, {.leases = 7000}});
   Job job(owner, "job", machines(3000));
+  Job next(owner, "next", machines(3000, 3000));
+  ASSERT_EQ(win(job, "job").size(), 3000);
+  for (User* heir : {&ada, &owner}) {
+    const Secret secret = heir->new_secret();
+    ASSERT_TRUE(is<HandedOff>(ada.write(HandOff{job.lease})));
+    ASSERT_TRUE(is<Adopted>(heir->write(Adopt{job.lease, secret})));
+    job.lease.secret = secret;
+  }
+  const Result at_once = next.begin(0ms);
+  service.pass(100ms);
+  ASSERT_TRUE(is<GangState>(next.begin(0ms)));
+  EXPECT_TRUE(is<GangState>(at_once));
+}
+
+TEST_F(GangCounts, OneThatPassesBackWhileItsMembersFollowCountsExactlyOnce) {
+  User owner = user_with({{{Right::kHold, ""}}, {.leases = 7000}});
+  Job job(owner, "job", machines(3000));
   Job next(owner, "next", machines(3997, 3000));
   Job too_large(owner, "too-large", machines(3998, 3000));
   ASSERT_EQ(win(job, "job").size(), 3000);

@@ -114,20 +114,30 @@ TEST(RateOfOneHolder, ItsOwnPlainWritesLeaveItSafeThoughTheRateIsTiny) {
   KNOWN_ISSUE(keeper.worst_standing() < Standing::kLapsed);
 }
 
-TEST(RateOfOneHolder, ItsOwnLongWritesLeaveItSafe) {
-  bool always_safe = true;
-  for (const nopaxos::ClusterVersion version : {nopaxos::kVersion1, nopaxos::kLatestVersion}) {
-    Cluster cluster({.version = version});
-    const Keeper keeper(cluster, 100, add_principal(cluster, {.connection_rate = 150}));
-    ASSERT_EQ(keeper.worst_standing(), Standing::kHeld);
+bool is_safe_beside_long_writes(nopaxos::ClusterVersion version, Keeper::Renewals renewals) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Cluster cluster({.seed = seed, .version = version});
+    const Keeper keeper(cluster, 100, add_principal(cluster, {.connection_rate = 150}), renewals);
     for (int i = 0; i < 256; ++i) {
       keeper.host().acquire(fmt::format("free/{:0200}", i),
                             {.ttl = 1min, .value = std::string(256, 'v')});
     }
     cluster.run_for(18s);
-    always_safe = always_safe && keeper.worst_standing() < Standing::kLapsed;
+    if (keeper.worst_standing() >= Standing::kLapsed) return false;
   }
-  KNOWN_ISSUE(always_safe);
+  return true;
+}
+
+TEST(RateOfOneHolder, ItsOwnLongWritesLeaveItSafeAtVersion1) {
+  KNOWN_ISSUE(is_safe_beside_long_writes(nopaxos::kVersion1, Keeper::kPlain));
+}
+
+TEST(RateOfOneHolder, ItsOwnLongWritesLeaveItSafeThoughItIsAnOldClient) {
+  KNOWN_ISSUE(is_safe_beside_long_writes(nopaxos::kLatestVersion, Keeper::kPlain));
+}
+
+TEST(RateOfOneHolder, WithKeepAlivesItsOwnLongWritesLeaveItSafe) {
+  EXPECT_TRUE(is_safe_beside_long_writes(nopaxos::kLatestVersion, Keeper::kKeepAlives));
 }
 
 TEST_F(SharedRate, UrgentCallsFromManyAddressesLeaveAHolderSafe) {

@@ -20,10 +20,7 @@ bool large_call_ends_in_time(Cluster& cluster) {
 }
 
 bool large_call_ends_soon(Cluster& cluster) {
-  for (int calls = 0; calls < 6; ++calls) {
-    if (large_call_ends_in_time(cluster)) return true;
-  }
-  return false;
+  return large_call_ends_in_time(cluster) || large_call_ends_in_time(cluster);
 }
 
 // The log is trimmed so often that a replica which falls behind soon needs a snapshot.

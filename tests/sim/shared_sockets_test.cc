@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "sim/holders.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -100,8 +101,10 @@ class Resending : public testing::Test {
  protected:
   static constexpr double kRateOfASharedSocket = 16'700;
 
-  explicit Resending(Costs costs = {}, const nopaxos::Settings& settings = {.group = {5}})
-      : cluster({.settings = settings,
+  explicit Resending(Costs costs = {}, const nopaxos::Settings& settings = {.group = {5}},
+                     std::uint64_t seed = 0)
+      : cluster({.seed = seed,
+                 .settings = settings,
                  .layout = {.segment_bytes = 4 << 20, .spare_segments = 1, .usual_segments = 0},
                  .sequencers = 1,
                  .costs = costs,
@@ -265,6 +268,49 @@ TEST_F(OverloadedFrontend, KeepsHoldersSafeAndLeaseTimeRunningAndRecovers) {
   EXPECT_GT(figures.latencies.size(), 0.95 * figures.offered);
   EXPECT_LT(figures.latency(0.99), 20ms);
   EXPECT_LT(figures.latency(0.95), 10ms);
+}
+
+// A hundred clients, and a frontend that reads 1,000 datagrams a second.
+struct SmallOverload : Resending, testing::WithParamInterface<std::uint64_t> {
+  SmallOverload() : Resending({.receive = 1ms}, {.group = {3}}, GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(ThirtySeeds, SmallOverload, testing::Range<std::uint64_t>(0, 30));
+
+TEST_P(SmallOverload, ThreeTimesTheCapacityForSixSecondsStarvesNoCall) {
+  connect(100, 1, 0, 2s);
+  measure(3000, 6s);
+  cluster.run_for(5s);
+  figures.print("three times a small frontend's capacity");
+  EXPECT_EQ(figures.done, figures.offered);
+}
+
+// Each call and its answer take 2 ms of the network's budget, and a call queues for up to 2 s.
+struct SmallNetwork : Resending {
+  SmallNetwork() : Resending({}, {.group = {3}}) {
+    connect(100, 1, 0, 2s);
+    cluster.world().network.set_budget_for_clients(cluster.sequencer().address(), 1000);
+  }
+
+  // Whether all calls are done, and those that come 5 s after the first 2 s are quick.
+  bool is_normal_after(int first_rate) {
+    std::size_t left = 0;
+    for (const auto& [rate, time] : {std::pair(first_rate, 2s), {150, 5s}, {150, 2s}}) {
+      left += figures.offered - figures.done;
+      measure(rate, time);
+    }
+    cluster.run_for(5s);
+    figures.print("afterwards");
+    const std::size_t slow =
+        std::ranges::count_if(figures.latencies, [](Duration latency) { return latency > 100ms; });
+    return figures.done == left + figures.offered && slow < figures.offered / 100;
+  }
+};
+
+TEST_F(SmallNetwork, CarriesItsUsualLoad) { EXPECT_TRUE(is_normal_after(150)); }
+
+TEST_F(SmallNetwork, AFleetGetsOutOfAQueueThatIsSecondsDeep) {
+  constexpr int kTwiceTheCapacity = 1000;
+  KNOWN_ISSUE(is_normal_after(kTwiceTheCapacity));
 }
 
 }  // namespace

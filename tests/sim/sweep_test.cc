@@ -6,6 +6,7 @@
 
 #include "sim/fleet/scenario.h"
 #include "sim/matrix/run.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -64,14 +65,18 @@ TEST(Sweep, ServiceGoesOnThroughRandomLastingFaults) {
   }
 }
 
-// Each of these has been slow, or has stood still. NeededDisk.* has the delays that remain.
-TEST(Sweep, SeedsThatWereSlowBreakNoOtherPromise) {
-  for (const std::uint64_t seed :
-       {9'400'154, 9'400'336, 61'001'196, 940'001'288, 940'003'630, 940'004'567}) {
-    const Sweep result = sweep(seed, 1, 1, 1, std::string(kMatrixTrial));
-    EXPECT_THAT(result.violations,
-                testing::Each(testing::Pair(seed, testing::HasSubstr("a call was slow"))));
+TEST(Sweep, SeedsThatWereSlowOrStoodStillKeepEveryPromise) {
+  for (const std::uint64_t seed : {9'400'154, 9'400'336, 61'001'196, 940'001'288, 940'003'630}) {
+    EXPECT_THAT(sweep(seed, 1, 1, 1, std::string(kMatrixTrial)).violations, testing::IsEmpty());
   }
+}
+
+TEST(Sweep, CallsEndInTimeThoughANeededSlowDiskMustWriteASnapshot) {
+  constexpr std::uint64_t kSeed = 940'004'567;
+  const Sweep result = sweep(kSeed, 1, 1, 1, std::string(kMatrixTrial));
+  ASSERT_THAT(result.violations,
+              testing::Each(testing::Pair(kSeed, testing::HasSubstr("a call was slow"))));
+  KNOWN_ISSUE(result.violations.empty());
 }
 
 TEST(Sweep, ASeedReplaysExactly) {

@@ -33,7 +33,7 @@ func main() {
 
 	status := 0
 	for _, p := range promises {
-		if err := p.check(history); fails(err) {
+		if err := p.verdictOn(history); fails(err) {
 			fmt.Printf("BROKEN  %v: %v\n", p, err)
 			status = 1
 		} else if status == 0 {

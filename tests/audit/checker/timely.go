@@ -18,6 +18,7 @@ var timelyPromises = []promise{
 	{"P7 the floods were more than was served", floodsOverload, []forgery{serveWholeFlood}},
 	{"P8 a dead holder's lease passes on", leasesPassOn, []forgery{passLate, passBehindTheDead, passLateInFlood,
 		passLateInHarmlessFault, passLateAfterProxiesFailed, passNever}},
+	{withinTheFault, faultsBoundTheDelay, []forgery{passLateAfterOutage}},
 	{"P6 but not while it believes", heirsWait, []forgery{passEarly}},
 }
 
@@ -90,16 +91,20 @@ func issueBehind(h History, succession *Event, delay time.Duration) string {
 	return ""
 }
 
+func boundOf(succession *Event) time.Duration {
+	if succession.WaiterCount > 0 {
+		return behindDeadWaiters
+	}
+	return soonAfterDeadline
+}
+
 func leasesPassOn(h History) error {
 	if len(h.all("succession")) == 0 {
 		return errors.New("no holder died")
 	}
 	var known []string
 	for _, succession := range h.all("succession") {
-		bound := soonAfterDeadline
-		if succession.WaiterCount > 0 {
-			bound = behindDeadWaiters
-		}
+		bound := boundOf(succession)
 		if succession.Token == 0 {
 			return broken("the live waiter never got the lease", succession)
 		}
@@ -119,6 +124,36 @@ func leasesPassOn(h History) error {
 	}
 	if len(h.where(func(e *Event) bool { return e.Name == "kill all proxies" })) > 0 {
 		return errors.New("a known issue is gone, so take it out of knownDelays: " + proxiesIssues)
+	}
+	return nil
+}
+
+const withinTheFault = "P8 a fault delays it by no more than its own length"
+
+func faultsBoundTheDelay(h History) error {
+	for _, succession := range h.all("succession") {
+		late, outage := lateness(h, succession)
+		if length := inflicted(h, "", succession); late > boundOf(succession)+outage && late > boundOf(succession)+length {
+			return broken(fmt.Sprintf("it passed on after %v, with faults of %v", late, length), succession)
+		}
+	}
+	return nil
+}
+
+// The verdict on a real history, in which withinTheFault is expected to be broken. Dead waiters hide that.
+func (p promise) verdictOn(h History) error {
+	const issue = `"After most frontends were down"`
+	err := p.check(h)
+	if p.name != withinTheFault {
+		return err
+	}
+	if err != nil {
+		return knownIssue{fmt.Errorf("%w\n  see %s", err, issue)}
+	}
+	for _, succession := range h.all("succession") {
+		if succession.WaiterCount == 0 && inflicted(h, "pause all proxies", succession) > 0 {
+			return errors.New("a known issue is gone, so take it out of verdictOn: " + issue)
+		}
 	}
 	return nil
 }
@@ -190,6 +225,10 @@ func passLateBeside(h History, fault string, late time.Duration) History {
 
 func passLateInHarmlessFault(h History) History {
 	return passLateBeside(h, "pause all replicas", 101*time.Millisecond)
+}
+
+func passLateAfterOutage(h History) History {
+	return passLateBeside(h, "pause all proxies", 1101*time.Millisecond)
 }
 
 func passLateAfterProxiesFailed(h History) History {

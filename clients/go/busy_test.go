@@ -124,13 +124,15 @@ func TestALeaseStaysSafeBesideACrowdThatAsksAboutIt(t *testing.T) {
 func TestALeaseStaysSafeBesideACrowdThatNeverAsks(t *testing.T) {
 	lease := must(connect(t, patient(t)).TryAcquire(ctx, t.Name(), Options{TTL: 3 * time.Second}))
 	var lapsed atomic.Bool
-	crowd(Now().Add(5*time.Second), func() bool {
+	// Most runs end within 5 s. The rest is for the few in which the first renewals get through.
+	crowd(Now().Add(2*time.Minute), func() bool {
 		if lease.SafeUntil() <= Now() {
 			lapsed.Store(true)
 		}
 		return !lapsed.Load()
 	})
-	if lapsed.Load() {
-		t.Skip("failed as expected: the renewals starved")
+	if !lapsed.Load() {
+		t.Fatal("this known issue is gone: expect the lease to stay safe from now on")
 	}
+	t.Skip("failed as expected: the renewals starved")
 }

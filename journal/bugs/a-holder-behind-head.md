@@ -35,3 +35,4 @@ An independent test of this fix found three more shapes in which a killed worker
 
 **Tests.** In `holders_test.py`: `test_a_script_that_reads_only_the_first_line_keeps_its_lease`, `test_a_holder_with_no_reader_outlives_its_next_line` and `test_a_holder_releases_though_its_reader_closes_before_it_interrupts`.
 The test of a killed reader asserted the bug, since it killed only a `cat`. It now kills the script that started the command, behind a subshell and `timeout`, with the same checks.
+Its first form is back as `test_a_waiter_ends_when_its_reader_is_killed`, and as `test_a_holder_ends_when_its_reader_is_killed`, which is expected to fail.

@@ -159,6 +159,36 @@ sys.stdin.read()""")
         self.must("revoke", "printer", "--timeout", "60s")  # The holder prints that it is in doubt.
         self.assertEqual(holder.wait(60), 1)
 
+    def read_by_cat(self, *words):
+        command = self.spawn(*words, "--ttl", "10m", "--timeout", "60s", stdout=subprocess.PIPE)
+        self.addCleanup(command.kill)
+        reader = self.spawn("-u", program="cat", stdin=command.stdout, stdout=subprocess.PIPE)
+        command.stdout.close()
+        return command, reader
+
+    def shows(self, text):
+        return text in self.must("get", "printer", "--timeout", "60s")
+
+    def test_a_waiter_ends_when_its_reader_is_killed(self):
+        holder, holders_reader = self.read_by_cat("acquire", "printer", "--hold")
+        self.assertIn(b"token=", holders_reader.stdout.readline())
+        waiter, waiters_reader = self.read_by_cat("campaign", "printer")
+        eventually(lambda: self.shows("waiter_count=1"))
+        self.assertEqual([holder.poll(), waiter.poll()], [None, None])
+
+        waiters_reader.kill()
+        self.assertEqual(waiter.wait(30), 4)
+        eventually(lambda: self.shows("waiter_count=0"))
+
+    @unittest.expectedFailure
+    def test_a_holder_ends_when_its_reader_is_killed(self):
+        """A known issue: the program that started both lives on, and may have got the grant from that reader."""
+        holder, reader = self.read_by_cat("acquire", "printer", "--hold")
+        self.assertIn(b"token=", reader.stdout.readline())
+        reader.kill()
+        self.assertEqual(holder.wait(5), 4)
+        self.assertTrue(self.shows("holder_count=1"), "the safe_for_ms that it printed must stay true")
+
     def test_a_holder_and_a_waiter_end_when_the_program_that_reads_them_is_killed(self):
         def start(*words):
             """The subshell and `timeout` outlive the script, and the subshell tells the exit code."""
@@ -167,21 +197,22 @@ sys.stdin.read()""")
             reader = self.script(f'while read -r line; do echo "$line"; done < <({command})')
             return lambda: exit_file.exists() and exit_file.read_text(), reader
 
-        def shows(text):
-            return text in self.must("get", "printer", "--timeout", "60s")
+        def kill(reader, its_exit):
+            reader.kill()
+            killed_at = time.monotonic()
+            self.assertEqual(eventually(its_exit), "4\n")
+            self.assertLess(time.monotonic() - killed_at, 30)
 
         holders_exit, holders_reader = start("acquire", "printer", "--hold")
         self.assertIn(b"token=", holders_reader.stdout.readline())
         waiters_exit, waiters_reader = start("campaign", "printer")
-        eventually(lambda: shows("waiter_count=1"))
+        eventually(lambda: self.shows("waiter_count=1"))
         self.assertEqual([holders_exit(), waiters_exit()], [False, False])
 
-        waiters_reader.kill()
-        self.assertEqual(eventually(waiters_exit), "4\n")
-        eventually(lambda: shows("waiter_count=0"))
-        holders_reader.kill()
-        self.assertEqual(eventually(holders_exit), "4\n")
-        self.assertTrue(shows("holder_count=1"), "the safe_for_ms that it printed must stay true")
+        kill(waiters_reader, waiters_exit)
+        eventually(lambda: self.shows("waiter_count=0"))
+        kill(holders_reader, holders_exit)
+        self.assertTrue(self.shows("holder_count=1"), "the safe_for_ms that it printed must stay true")
 
     def test_a_holder_releases_though_its_reader_closes_before_it_interrupts(self):
         holder = self.spawn("acquire", "printer", "--hold", "--ttl", "10m", "--timeout", "60s",

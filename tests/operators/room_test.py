@@ -26,10 +26,11 @@ class Filled(Running):
 
 class Backups(Filled):
     def peak_memory(self, *words):
+        """A child's peak includes its parent's, so the parent must be a small program."""
         def attempt():
-            with subprocess.Popen([PROGRAM, *words], env=self.environment, cwd=self.folder) as process:
-                _, status, usage = os.wait4(process.pid, 0)
-            return status == 0 and usage.ru_maxrss * 1024
+            status = subprocess.call(["/usr/bin/time", "--format=%M", "--output=peak", PROGRAM, *words],
+                                     env=self.environment, cwd=self.folder)
+            return status == 0 and int((self.folder / "peak").read_text()) * 1024
 
         return eventually(attempt)
 

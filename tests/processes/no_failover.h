@@ -3,7 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <fstream>
+#include <iostream>
 #include <regex>
 #include <set>
 
@@ -15,8 +17,11 @@ namespace tidelock::server {
 // `planned`. It reads the replicas' logs, since their counters do not outlive a restart.
 class NoFailover {
  public:
-  // A busy machine stops a process for longer than the default, and a failover is then right.
-  static constexpr Duration kFailureTimeout = 1s;
+  // A busy machine stops a process for longer than the shipped timeout, and a failover is then
+  // right. So a test's second run, at that timeout, only prints the unplanned changes.
+  static inline const bool kShipped = std::getenv("SHIPPED_TIMEOUT") != nullptr;
+  static inline const Duration kFailureTimeout =
+      kShipped ? nopaxos::Settings().failure_timeout : 1s;
 
   explicit NoFailover(LocalCluster& cluster, std::initializer_list<nopaxos::Reason> planned = {}) {
     EXPECT_GE(cluster.config().protocol.failure_timeout, kFailureTimeout);
@@ -41,7 +46,9 @@ class NoFailover {
         if (!std::regex_search(line, match, change)) continue;
         ++changes;
         const bool earlier = std::stoull(match[2]) <= last_before_.at(match[1]);
-        EXPECT_TRUE(earlier || planned_.contains(match[3])) << "unplanned: " << line;
+        if (earlier || planned_.contains(match[3])) continue;
+        std::cout << "unplanned: " << line << '\n';
+        EXPECT_TRUE(kShipped) << "a view or a session began";
       }
     }
     EXPECT_GT(changes, 0) << "the logs do not even show the first view";

@@ -44,6 +44,7 @@ class Running : public testing::Test {
   ClusterStatus start() {
     cluster.emplace(file, config, LocalCluster::Options{servers_program, true});
     client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
+    if (NoFailover::kShipped) no_failover.emplace(*cluster);  // It then only prints them.
     return await_health();
   }
 

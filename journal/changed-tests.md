@@ -164,3 +164,26 @@ A fifth reviewer, who wrote none of these, read them at 3ffc7a6 and did not run 
 | `test_a_stopped_loop_wins_no_lease` lets the turn end before its rival asks | as strict | It is still expected to fail, and the rival no longer races the turn. |
 | simulator: a save ends an outage after one loss of a large call, and not only after its second stamp | **weaker**, slightly | [Justified](bugs/two-false-alarms-of-the-simulator.md): slots must still be saved, and the bound is still 100 ms. The loss is not forgotten when its session ends. |
 | simulator: an adoption gives its new secret to the adopter's own seats | **weaker**, slightly | Justified by the rule for keep-alives. A renewal by any other client's seat still fails. |
+
+## Put back after that reading
+
+These undo some of the rows above that say "weaker". Their author wrote this table, and it has no second reader's verdict yet.
+
+| test | now | result |
+|---|---|---|
+| tests of real processes with `failure_timeout = 1s` | 43 run again at the shipped 50 ms. | They pass. 16 count as skipped after a chance failover, and [two are not put back](bugs/tests-left-the-shipped-timeout.md). |
+| the overload model | Its two tests are stories again, and one has 30 seeds. | Those seeds pass. The other test fails, which is [a bug](bugs/a-full-network-stays-full.md). |
+| the six slow seeds in `Sweep.*` | Five must keep every promise. All six had been allowed a slow call in silence. | Seed 940004567 is still slow, and is expected to fail. |
+| `RateOfOneHolder.ItsOwnLongWrites…` | It is three tests, of up to ten seeds each, so a fix at one version shows. | Plain renewals are expected to fail at both versions: 13 and 18 of 20 seeds lose a lease. With keep-alives none does. |
+| audit: proxies' faults | `faultsBoundTheDelay` has the old bound, with nothing beyond the fault's length, and its forgery of 1,101 ms. | Real runs break it by 0.4 to 0.8 s, so it is expected to fail. `leasesPassOn` still fails a run at 1.8 s. |
+| `GangCounts.OneThatPassesToAnotherPrincipalAndBack…` | It is the first story again, with no wait and no reload. The later one stays, under a new name. | It passes. |
+| `DeferredChanges.AMembersTransferHasItsDate…` | It is the first story again. The later one stays, under a new name. | The tenure is no longer misdated, but is [missing from the trail](bugs/members-lagged-behind-their-gang.md#still-open). It is expected to fail. |
+| the dead donor's check for a standstill | Two calls, and not six. | It passes. |
+| simulator: the loss of a large call | It is forgotten when its session ends. | Seeds 1 to 6,000 pass. |
+| Go's crowd that never asks | It fails if the lease stays safe. So that chance cannot fail it, it waits up to 2 minutes for the lapse, and not 5 s. | The lease lapsed after 3 s in 45 runs of 45. |
+| `room_test.py`: a backup's memory | GNU `time` starts the command. Its peak had included the test's own, of over 20 MB, and an idle command has 9. | It passes. |
+| `holders_test.py`: a killed reader | The first story, which kills only a `cat`, is back as two tests. The later one has its 30 s again. | The waiter's passes. The holder's is [expected to fail](bugs/a-holder-behind-head.md), and waits 5 s. |
+
+Two rows above had been mended already. `standby_*` give `wait-healthy` 4 s, and `passesOnInTime` allows 4 s at most.
+
+**Still more lenient than P8a:** the sweep's small fleets have only the old ceilings, and the bench has a slack of 1 s and [a count that fails no run](bugs/checks-excused-late-handovers.md).

@@ -309,6 +309,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [spares-with-old-news](spares-with-old-news.md): a spare missed new addresses and zones, and its note was lost or went stale.
 - [a-spare-that-dies-as-it-votes](a-spare-that-dies-as-it-votes.md): a replacement raises the majority for a moment (open).
 - [a-proxys-index-was-not-reused](a-proxys-index-was-not-reused.md): the log knew a proxy only by its index.
+- [disks-restored-by-0-2-never-started](disks-restored-by-0-2-never-started.md): each took all of them for disks of a second `init`.
 - [a-removed-replica-held-up-a-rotation](a-removed-replica-held-up-a-rotation.md): steps that need every server waited for one that had left.
 - [a-repeated-addition-failed](a-repeated-addition-failed.md): only `add-replica` looked for an earlier run's work.
 - [a-slow-disk-delayed-an-exit](a-slow-disk-delayed-an-exit.md): three waits each had their own limit.

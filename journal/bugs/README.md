@@ -218,6 +218,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-restore-that-missed-a-raise](a-restore-that-missed-a-raise.md): a backup from before a raise of `max_ttl` gave a lease two holders.
 - [a-founder-that-started-late](a-founder-that-started-late.md): unused disks granted at once what their copies had granted.
 - [old-servers-that-a-recovery-missed](old-servers-that-a-recovery-missed.md): `restore` took silence for proof, and no recovery looked at the spares.
+- [a-silent-spare-was-a-voter](a-silent-spare-was-a-voter.md): `accept-loss` took a silent spare for an idle one, and gave up the only current disk.
 - [a-stray-init](a-stray-init.md): a second set of disks revived a key, and condemned the real disks.
 - [a-limit-at-its-old-default](a-limit-at-its-old-default.md): `restore` ignored it.
 - [a-backup-with-one-token-twice](a-backup-with-one-token-twice.md): `check-backup` passed it.

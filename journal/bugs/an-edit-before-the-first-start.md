@@ -12,6 +12,8 @@ Away from the record, it founds the cluster with the key's value. If the file's 
 
 At first the raise was dropped in 1 run of 20. Five replicas replaced the record at once, and one read the old text with the new inode. The record is now read through one descriptor.
 
+That fix (7b4a8e50) missed a founder that is also listed under `spares`, and is run by `tidelock spare`, as another independent test found. Both commands now start a replica through one function. `tests/faults/spares.py founders` shows it.
+
 **Cost.** On several machines, such a raise counts only if the first leader runs beside the record. Otherwise it takes `set-limit`. A cluster with no founder waits for the value that `init` announced, though the file has a lower one.
 A replica cannot tell here whether this is its first start, so a higher value in its file lengthens the record later too.
 

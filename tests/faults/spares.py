@@ -3,8 +3,9 @@ import signal
 import sys
 import threading
 import time
+import tomllib
 
-from lab import CONTROL, heal, last_line, need, shell, verdict, within
+from lab import CONTROL, heal, kill_all, last_line, need, shell, verdict, within
 from separate_files import Machine, Site
 
 
@@ -236,7 +237,26 @@ def new_address_alone() -> None:
     verdict(code == 0, f"wait-healthy exited {code}")
 
 
-{"before-zones": before_zones, "new-address": new_address, "new-address-alone": new_address_alone,
+def founders() -> None:
+    """N51: max_ttl is raised between `init` and the first start, at which every replica runs as a spare."""
+    home = Machine()
+    home.must("init", "--first")
+    first_text = home.config.read_text()
+    replicas = tomllib.loads(first_text)["replicas"]
+    spares = "".join(f'[[spares]]\naddress = "{each["address"]}"\ndata = "{each["data"]}"\n' for each in replicas)
+    home.config.write_text(first_text + '[limits]\nmax_ttl = "1h"\n' + spares)
+    for index in range(len(replicas)):
+        home.spawn("spare", index)
+    home.spawn("controller", 0)
+    home.must("acquire", "printer", "--ttl", "1h")
+    kill_all()
+    shell(f"cd {home.folder} && rm -r *.key replica-* && find {home.memory} -mindepth 1 -delete")
+    home.config.write_text(first_text)
+    run = home.cli("init")
+    verdict(run.returncode != 0 and "1h" in run.stderr, f"with the shorter max_ttl, a second init exited {run.returncode} {last_line(run.stderr)}")
+
+
+{"founders": founders, "before-zones": before_zones, "new-address": new_address, "new-address-alone": new_address_alone,
  "after-replace": after_replace, "after-zones": after_zones, "emptied": emptied, "former-machine": former_machine, "rotation": rotation,
  "silent": rotation_beside_a_silent_one, "down-for-a-rotation": down_for_a_rotation, "upgraded": upgraded, "can-roll-back": can_roll_back,
  "dies-as-it-votes": dies_as_it_votes, "removed": removed, "starts-first": starts_first, "beside-a-lost-disk": beside_a_lost_disk}[sys.argv[1]]()

@@ -9,3 +9,4 @@
 **Cost.** With `--destroyed`, the offer takes a second longer, and one more survey.
 
 **Test.** `AcceptLoss.IsRefusedIfTheReplicasHearASequencer…` now fails on any offer. It passed 15 times of 15 before the fix too, so the window is short.
+`AcceptLoss.IsRefusedThoughTheReplicasHearThatSequencerOnlyAfter…` holds the window open: it mutes the sequencer until the first roll call has been answered. It fails without the fix.

@@ -32,8 +32,11 @@ TEST_F(Examples, TheSchedulerGetsAMachineThatWasKeptForAGangThatLeft) {
       fmt::format("cd '{}'; exec '" BUILD "/gang' tidelock.toml", folder.path().string()));
   scheduler.line();
   ASSERT_THAT(scheduler.line(), HasSubstr("waiting"));
+  const Lease half_a_minute =
+      client->acquire("timer", {.ttl = 30s, .auto_renew = false}).wait().value();
   job.release().wait().value();
   EXPECT_THAT(scheduler.rest(), HasSubstr("resigned"));
+  EXPECT_TRUE(half_a_minute.safe()) << "the scheduler sat out its watch's wait of a minute";
 }
 
 TEST_F(Examples, TheSchedulerHandsAMachineToTheSecondGangOnlyAfterTheFirst) {

@@ -152,6 +152,27 @@ TEST(Overload, AFleetStaysNormalThroughoutAFlood) {
   KNOWN_ISSUE(!misses(81400150176, "flood-of-calls", "the fleet is normal again"));
 }
 
+// Half a second of the first proxy's calls reach the second at once.
+TEST(Overload, ABusyProxyIsSoonNormalAfterItsTwinIsCutOff) {
+  const auto cut_off = [](FleetRun& run) {
+    run.cluster().trap(touching(run.cluster().proxies()[0]) && !with_clients());
+    run.expect_normal_within(kAfterOverload, 2s);
+  };
+  const auto two_busy_proxies = [](Plan& plan) {
+    plan.proxies = 2;
+    plan.fleet->frontend_utilization = 0.8;
+  };
+  const Scenario scenario{"busy-proxy-cut-off", cut_off, two_busy_proxies};
+  bool late = false;
+  for (std::uint64_t seed = 1; seed <= 10 && !late; ++seed) {
+    Cluster cluster(peak_plan(scenario, kScaleOfTests, seed));
+    late = std::ranges::any_of(run_fleet(cluster).misses, [](const std::string& miss) {
+      return miss.starts_with("the fleet is normal again");
+    });
+  }
+  KNOWN_ISSUE(!late);
+}
+
 // Few runs of this fleet have such a burst. LossyProxy.ABurstThatKeepsBeingLost... forces one.
 TEST(Overload, AFleetIsSoonNormalThoughAProxyKeepsLosingABurst) {
   const auto& scenario = *std::ranges::find(scenarios(), "large-datagrams-lost", &Scenario::name);

@@ -444,6 +444,20 @@ TEST_F(DeadProxies, AreNotAwaitedAgainByAStandbyWhoseFileAloneListsThem) {
   EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
 }
 
+// A controller restarts each sequencer that stalls. Only those two knew that the wait was over.
+TEST_F(DeadProxies, AreNotAwaitedAgainAfterBothSequencersRestartAtOnce) {
+  cluster.run_for(32s);
+  ASSERT_TRUE(Handover(cluster).is_done_within(100ms));
+  cluster.run_for(15s);  // The heir does not renew, so the name is free again.
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
+  for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
+  cluster.run_for(5s);
+  const Handover handover(cluster);
+  const bool on_time = handover.is_done_within(100ms);
+  ASSERT_TRUE(handover.is_done_within(30s));
+  KNOWN_ISSUE(on_time);
+}
+
 TEST_F(DeadProxies, OneThatRunsForAMomentIsAwaitedForAMoment) {
   cluster.run_for(32s);
   cluster.proxies()[0].start();

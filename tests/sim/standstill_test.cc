@@ -512,5 +512,55 @@ TEST(Standstill, AFastDiskThatIsFarAwayDoesNotHurryASlowOne) {
   }
 }
 
+// The other sequencer would have a majority of fast disks. But slots are still answered, so it is
+// never tried.
+TEST(Standstill, ASequencerWhoseOnlyMajorityHasAVerySlowDiskMakesWayForABetterOne) {
+  Cluster cluster({.settings = {.sequencer_hosts = 2}});
+  ReplicaHost& slow = cluster.follower(3);
+  SequencerHost& worse = cluster.sequencer();
+  SequencerHost& better = cluster.standby();
+  better.crash();
+  slow.slow_disk(6s);
+  cluster.trap(from(cluster.follower(2)) && (to(slow) || to(worse)));
+  cluster.trap(from(better) && to(slow));
+  cluster.leader().pause();
+  longest_call(cluster, 1ms);
+  better.start();
+  cluster.run_for(1s);
+  const Duration longest = longest_call(cluster, 1ms);
+
+  worse.crash();
+  cluster.run_for(kProgressBound);
+  ASSERT_LT(longest_call(cluster, 1s), 1s);
+  KNOWN_ISSUE(longest <= kProgressBound);
+}
+
+// The leader's state is sound, but has slots that only the laggards' votes could save. So it cannot
+// publish the new snapshot that they need.
+TEST(Standstill, TwoLaggardsCatchUpFromALeaderWhoseSnapshotIsDamaged) {
+  const auto serves = [](bool damaged) {
+    Cluster cluster(
+        {.settings = {
+             .repair_window_slots = 8, .snapshot_after_bytes = 4 << 10, .log_tail_bytes = 0}});
+    ReplicaHost& leader = cluster.leader();
+    const std::array laggards{&cluster.follower(0), &cluster.follower(1)};
+    const std::array others{&cluster.follower(2), &cluster.follower(3)};
+    for (ReplicaHost* laggard : laggards) laggard->crash();
+    expect_service(cluster, 1s, 1s);
+    if (damaged) leader.damage_snapshots();
+    for (ReplicaHost* other : others) other->crash();
+    const CallPtr call = cluster.add_client({.retry_for = 1h}).acquire("printer");
+    cluster.run_for(1s);
+    for (ReplicaHost* laggard : laggards) laggard->start();
+    cluster.run_for(kProgressBound);
+    const bool in_time = call->ended();
+    others[0]->start();
+    EXPECT_TRUE(cluster.await(call)->granted());
+    return in_time;
+  };
+  ASSERT_TRUE(serves(/*damaged=*/false));
+  KNOWN_ISSUE(serves(/*damaged=*/true));
+}
+
 }  // namespace
 }  // namespace tidelock::sim

@@ -41,6 +41,17 @@ TEST_F(Access, EachRightIncludesTheLowerOnesAndEndsAtItsPrefix) {
   EXPECT_THAT(allowed("a/"), ElementsAre(true, true, true, true, true, true));
 }
 
+TEST_F(Access, ABusyPrincipalLeavesAnothersHistoryOfChanges) {
+  service.machine.configure(first_config(support::with_long_leases({.max_changes = 100})));
+  User quiet(service, add("quiet", {{{Right::kHold, "quiet/"}}}));
+  User busy(service, add("busy", holder()));
+  const Watch watch{"quiet/", Revision{service.machine.census().revision}};
+  quiet.hold("quiet/1");
+  ASSERT_EQ(as<Changes>(service.send(watch, quiet.caller)).changes.size(), 1);
+  for (int i = 0; i < 1000; ++i) busy.release(busy.hold("jobs/1"));
+  KNOWN_ISSUE(!is<HistoryGone>(service.send(watch, quiet.caller)));
+}
+
 TEST_F(Access, AFullTableOfPrincipalsRefusesClearly) {
   for (std::size_t i = 1; i < kMaxPrincipals; ++i) add("team-" + std::to_string(i), holder());
   const auto refusal = as<Failed>(root.write(Administer{"one-more", Add{holder()}}));

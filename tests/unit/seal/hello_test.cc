@@ -1,6 +1,7 @@
 // Welcomes are costly and so are rationed. An attacker who only replays hellos must get none.
 #include <vector>
 
+#include "support/known_issue.h"
 #include "unit/seal/connections.h"
 
 namespace tidelock::seal {
@@ -42,6 +43,31 @@ TEST_F(Hellos, ThatFindNoRoomGetAppointmentsInTurnAndAReplayBooksNone) {
   ClientChannel of_another_key(keyring.issue({kFirstCredential.value + 1}));
   knock(gate, hello_with_cookie(of_another_key, gate));
   EXPECT_EQ(of_another_key.read_appointment(answer), 0ms);
+}
+
+// A client that changes its key may hold leases, so it keeps no appointment. Nor does one of 0.2.0.
+TEST_F(Hellos, AnAppointmentIsHonouredThoughOthersIgnoreTheirs) {
+  const auto is_welcomed = [&](bool crowd_stays) {
+    while (knock(gate, hello_with_cookie(ada, gate)) == "welcome") continue;
+    ClientChannel newcomer(key);
+    EXPECT_EQ(knock(gate, hello_with_cookie(newcomer, gate)), "too_many_hellos");
+    now += newcomer.read_appointment(answer).value();
+    while (crowd_stays && knock(gate, hello_with_cookie(ada, gate)) == "welcome") continue;
+    return knock(gate, hello_with_cookie(newcomer, gate)) == "welcome";
+  };
+  ASSERT_TRUE(is_welcomed(/*crowd_stays=*/false));
+  KNOWN_ISSUE(is_welcomed(/*crowd_stays=*/true));
+}
+
+TEST_F(Hellos, WithAWrongKeyAreRejectedThoughAnotherHostSendsMany) {
+  ClientChannel stranger(Keyring::generate().issue(kFirstCredential));
+  const auto is_told = [&](ByteView host) {
+    const auto opened = gate.open(hello_of(stranger), host, now, plain, host);
+    return !std::get<Dropped>(opened).rejection.empty();
+  };
+  ASSERT_TRUE(is_told("modest"));
+  for (int i = 0; i < 1000; ++i) is_told("greedy");
+  KNOWN_ISSUE(is_told("modest"));
 }
 
 TEST_F(Hellos, NoNumberOfReplaysTakesAWelcomeOrAnyOfThePrincipalsQuota) {

@@ -63,7 +63,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [wrong-number-of-replicas](wrong-number-of-replicas.md): a client that worked under some leaders only.
 - [busy-go](busy-go.md): goroutines that compute delay a derived context's end, and starve the renewals.
 - [a-hub-in-the-librarys-thread](a-hub-in-the-librarys-thread.md): a Python program with green sockets could crash as it exited.
-- [an-unrelated-doubt-kept-a-name](an-unrelated-doubt-kept-a-name.md): a closed generator kept its name for a TTL.
+- [an-unrelated-doubt-kept-a-name](an-unrelated-doubt-kept-a-name.md): a closed generator keeps its name for a TTL.
 - [busy-python](busy-python.md): threads that compute starved the renewals, which a child process now sends.
 - [a-burst-of-python-calls](a-burst-of-python-calls.md): a `gather` of 30,000 reads expired its own leases; one of 50,000 still does.
 - [a-block-outran-its-doubt](a-block-outran-its-doubt.md): a Python block could end as if it had never been in doubt.
@@ -309,6 +309,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [spares-with-old-news](spares-with-old-news.md): a spare missed new addresses and zones, and its note was lost or went stale.
 - [a-spare-that-dies-as-it-votes](a-spare-that-dies-as-it-votes.md): a replacement raises the majority for a moment (open).
 - [a-proxys-index-was-not-reused](a-proxys-index-was-not-reused.md): the log knew a proxy only by its index.
+- [disks-restored-by-0-2-never-started](disks-restored-by-0-2-never-started.md): each took all of them for disks of a second `init`.
+- [a-removed-replica-held-up-a-rotation](a-removed-replica-held-up-a-rotation.md): steps that need every server waited for one that had left.
 - [a-repeated-addition-failed](a-repeated-addition-failed.md): only `add-replica` looked for an earlier run's work.
 - [a-slow-disk-delayed-an-exit](a-slow-disk-delayed-an-exit.md): three waits each had their own limit.
 - [spares-that-misjudged-their-place](spares-that-misjudged-their-place.md): a spare took an outdated file's word, and a removed one ran on.
@@ -327,7 +329,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-roll-back-revived-a-key](a-roll-back-revived-a-key.md): the `accept-loss` of 0.2.0 knew nothing of a later release's revocations.
 - [records-that-were-stray-or-unread](records-that-were-stray-or-unread.md): a refused raise left a record of the longest TTL, and `init` read none.
 - [a-replaced-machine-that-stopped-elections](a-replaced-machine-that-stopped-elections.md): its pre-vote passed for its successor's.
-- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` drops the end of the log, and why executing it was undone.
+- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` dropped the end of the log; a fix that was undone, and one that takes only restrictions.
+- [a-grace-for-a-key-that-nobody-had](a-grace-for-a-key-that-nobody-had.md): after a restore, the second rotation was refused.
 - [an-edit-before-the-first-start](an-edit-before-the-first-start.md): an edit of `max_ttl` after `init` passed by the record.
 - [a-peer-asked-for-a-damaged-entry](a-peer-asked-for-a-damaged-entry.md): a replica with a sound state exited.
 - [an-offer-before-the-refusal](an-offer-before-the-refusal.md): `accept-loss` could offer its code beside a live server.
@@ -380,6 +383,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 ## Tests
 
 - [checks-excused-late-handovers](checks-excused-late-handovers.md): four checks allowed more than P8a does.
+- [tests-left-the-shipped-timeout](tests-left-the-shipped-timeout.md): tests of real processes ran only with a failure timeout of 1 s.
+- [a-full-network-stays-full](a-full-network-stays-full.md): after a burst, the clients' copies keep a network's queue full (open).
 - [two-false-alarms-of-the-simulator](two-false-alarms-of-the-simulator.md): two checks were stricter than their promises.
 - [review-of-keys](review-of-keys.md): each procedure for a stolen key, followed by a reader who did not write it.
 - [review-of-libraries](review-of-libraries.md): a second reading of the libraries' fixes, and of the tests that they changed.

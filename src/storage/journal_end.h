@@ -12,7 +12,8 @@ namespace tidelock::storage {
 struct Segment {
   std::string file;
   SegmentNumber number;
-  nopaxos::Slot highest;  // No entry that it holds, and that the log still has, is later.
+  nopaxos::Slot highest;   // No entry that it holds, and that the log still has, is later.
+  std::uint64_t size = 0;  // Of its header and its frames.
 };
 
 // Where the next frame goes in the newest segment.

@@ -139,7 +139,7 @@ DiskWrite JournalWriter::next_frame(FrameHead& head, Entries& entries) {
   // compressed frames, each of which takes a sync.
   const std::size_t least_room =
       compress ? std::min(entries.size() * kMaxSmallFrame, layout_.segment_bytes / 8) : 0;
-  if (!has_room(least_room)) start_segment();
+  if (!has_room(least_room) || replacement_needs_segment()) start_segment();
   Segment& segment = end_.segments.back();
   encoded_.clear();
   std::size_t taken = 0;
@@ -163,6 +163,7 @@ DiskWrite JournalWriter::next_frame(FrameHead& head, Entries& entries) {
   const std::size_t filled = write.bytes.size() / kPage * kPage;
   tail.page_offset += filled;
   tail.page = write.bytes.substr(filled);
+  segment.size = tail.offset();
   frame.size = tail.offset() - frame.offset;
   unsynced_.push_back({head.write, std::move(frame)});
   head.keep = head.keep + taken;
@@ -189,6 +190,26 @@ void JournalWriter::start_segment() {
                              .salt = {entropy_()}};
   end_.tail = {
       .salt = header.salt, .page = encode_header({owner_, header, version_}), .version = version_};
+}
+
+void JournalWriter::replace_files() {
+  replaced_ = end_.segments.back().number;
+  replaced_by_ = last_.next();
+}
+
+bool JournalWriter::is_replacing_files() const {
+  return awaited_snapshot() || end_.segments.front().number <= replaced_;
+}
+
+std::optional<Slot> JournalWriter::awaited_snapshot() const {
+  return trimmed_ < replaced_by_ ? std::optional(replaced_by_) : std::nullopt;
+}
+
+// One segment ends the writes to those that are replaced, and another's header frees them.
+bool JournalWriter::replacement_needs_segment() const {
+  return end_.segments.back().number <= replaced_ ||
+         (end_.segments.front().number <= replaced_ &&
+          end_.segments[trimmed_segments_].number > replaced_);
 }
 
 bool JournalWriter::has_room(std::size_t bytes) const {

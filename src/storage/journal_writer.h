@@ -35,6 +35,13 @@ class JournalWriter final : public nopaxos::Journal {
   // an entry which it cannot decode for a torn write, and forget it.
   void raise_version(nopaxos::ClusterVersion version) { version_ = std::max(version_, version); }
 
+  [[nodiscard]] const std::deque<Segment>& segments() const { return end_.segments; }
+  // Drops every present segment as soon as a new snapshot allows.
+  void replace_files();
+  [[nodiscard]] bool is_replacing_files() const;
+  // The slot that this snapshot must reach, until one does.
+  [[nodiscard]] std::optional<nopaxos::Slot> awaited_snapshot() const;
+
   [[nodiscard]] bool ready() const override { return in_flight_.empty(); }
   nopaxos::WriteNumber write(const nopaxos::Standing& standing, nopaxos::Slot keep,
                              std::span<const nopaxos::LoggedEntry* const> entries) override;
@@ -65,6 +72,7 @@ class JournalWriter final : public nopaxos::Journal {
   void note_log(const nopaxos::Prefix& tip, nopaxos::Slot saved);
   void note_synced_end();
   void count_trimmed_segments();
+  [[nodiscard]] bool replacement_needs_segment() const;
   [[nodiscard]] bool has_room(std::size_t bytes) const;
 
   Disk& disk_;
@@ -90,6 +98,8 @@ class JournalWriter final : public nopaxos::Journal {
   nopaxos::Slot last_;                 // Of the log, after the latest write.
   nopaxos::Slot highest_{UINT64_MAX};  // No segment's `highest` is later.
   std::size_t trimmed_segments_ = 0;   // At the front. The next segment's header will free them.
+  SegmentNumber replaced_;             // This and all earlier ones are to go,
+  nopaxos::Slot replaced_by_;          // once a snapshot reaches this slot.
   Bytes encoded_;                      // Kept for its capacity.
 };
 

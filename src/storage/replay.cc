@@ -121,6 +121,7 @@ class Replayer {
       take(std::move(frame), std::move(place));
     }
     end.tail = std::move(contents->tail);
+    end.segments.back().size = end.tail->offset();
     // A frame is begun only once the one before is durable, so only the very last can be torn.
     // Older segments are checked by the link in the header of the next.
     if (newest && contents->has_later_frame) {

@@ -121,14 +121,18 @@ bool SnapshotFile::verify() {
   std::deque<std::future<bool>> checks;
   for (std::uint64_t next = 0; next < blocks() || !checks.empty(); checks.pop_front()) {
     for (; next < blocks() && checks.size() < kBlocksAhead; ++next) {
-      checks.push_back(disk_.read_later([&disk = disk_, map = map_, next] {
-        return read_pieces(disk, *map, next * kPiecesPerBlock, kPiecesPerBlock,
-                           [](ByteView, std::size_t) { return true; });
-      }));
+      checks.push_back(verify_later(next));
     }
     if (!checks.front().get()) return false;
   }
   return true;
+}
+
+std::future<bool> SnapshotFile::verify_later(std::uint64_t block) {
+  return disk_.read_later([&disk = disk_, map = map_, block] {
+    return read_pieces(disk, *map, block * kPiecesPerBlock, kPiecesPerBlock,
+                       [](ByteView, std::size_t) { return true; });
+  });
 }
 
 std::optional<Bytes> SnapshotFile::read(std::uint64_t offset, std::size_t size) {

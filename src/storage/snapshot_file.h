@@ -45,6 +45,9 @@ class SnapshotFile final : public nopaxos::Snapshot {
 
   [[nodiscard]] const std::string& file() const { return map_->file; }
   [[nodiscard]] bool verify();  // Reads all of it.
+  [[nodiscard]] std::future<bool> verify_later(std::uint64_t block);
+  [[nodiscard]] std::uint64_t block_bytes() const;
+  [[nodiscard]] std::uint64_t blocks() const;
 
   [[nodiscard]] const nopaxos::Prefix& prefix() const override { return map_->header.prefix; }
   [[nodiscard]] std::uint64_t size() const override { return map_->header.size; }
@@ -54,8 +57,6 @@ class SnapshotFile final : public nopaxos::Snapshot {
 
  private:
   [[nodiscard]] bool read_table();
-  [[nodiscard]] std::uint64_t block_bytes() const;
-  [[nodiscard]] std::uint64_t blocks() const;
 
   Disk& disk_;
   std::shared_ptr<const PieceMap> map_;

@@ -12,6 +12,8 @@
 #include "processes/running.h"
 #include "seal/key_file.h"
 #include "server/home.h"
+#include "storage/file_header.h"
+#include "storage/layout.h"
 #include "support/known_issue.h"
 
 namespace tidelock::server {
@@ -93,6 +95,40 @@ class Disks : public Running {
       return found;
     }));
   }
+  void overwrite(std::uint8_t replica, const char* name, std::size_t at) {
+    std::fstream(config.replicas[replica].data / name).seekp(static_cast<std::streamoff>(at))
+        << "damaged";
+  }
+  storage::SegmentHeader newest_segment(std::uint8_t replica) {
+    storage::SegmentHeader newest;
+    for (const auto& entry : fs::directory_iterator(config.replicas[replica].data)) {
+      Bytes bytes(storage::kHeaderBytes, '\0');
+      std::ifstream(entry.path()).read(bytes.data(), std::ssize(bytes));
+      const std::optional header = storage::decode_header(bytes, "");
+      const auto* own = header ? std::get_if<storage::SegmentHeader>(&header->contents) : nullptr;
+      if (own != nullptr && own->number > newest.number) newest = *own;
+    }
+    return newest;
+  }
+  bool journals_are_replaced_after(const std::function<void(std::uint8_t)>& damage) {
+    std::array<storage::SegmentNumber, 5> before;
+    for (std::uint8_t replica = 0; replica < 5; ++replica) {
+      before[replica] = newest_segment(replica).number;
+      damage(replica);
+    }
+    for (std::uint8_t replica = 0; replica < 5; ++replica) {
+      if (!eventually([&] { return newest_segment(replica).oldest > before[replica]; }))
+        return false;
+    }
+    return true;
+  }
+  std::ptrdiff_t lost_disks_after_a_restart() {
+    stop_replicas();
+    start_replicas();
+    return std::ranges::count_if(cluster->status().replicas, [](const auto& report) {
+      return report && report->status.standing.trust == nopaxos::Trust::kLost;
+    });
+  }
 
   Handle printer;
 };
@@ -171,21 +207,55 @@ TEST_F(Disks, DamageToALogThatHasLeftMemoryStopsNoReplicaAndTheLaggardGetsASnaps
   EXPECT_TRUE(printer_is_held());
 }
 
-// Nothing reads those bytes until the restart, and by then the sound state in memory is gone.
 TEST_F(Disks, BytesThatAreOverwrittenUnderEveryRunningReplicaLoseNoLease) {
   start();
   hold_printer();
   write_several_segments();
   std::this_thread::sleep_for(2s);  // The latest pages are read back.
   await_saved_on(5);
-  for (std::uint8_t replica = 0; replica < 5; ++replica) damage_printers_entry(replica);
+  ASSERT_TRUE(journals_are_replaced_after([&](auto replica) { damage_printers_entry(replica); }));
+  EXPECT_EQ(lost_disks_after_a_restart(), 0);
+  EXPECT_TRUE(printer_is_held());
+}
+
+TEST_F(Disks, ASnapshotThatIsOverwrittenUnderEveryRunningReplicaLosesNoLease) {
+  start();
+  hold_printer();
+  write_several_segments();
+  std::this_thread::sleep_for(2s);  // The latest pages are read back.
+  await_saved_on(5);
+  ASSERT_TRUE(journals_are_replaced_after([&](auto replica) { damage_printers_entry(replica); }));
+  ASSERT_TRUE(journals_are_replaced_after(
+      [&](auto replica) { overwrite(replica, "snapshot-000", storage::kPage); }));
+  EXPECT_EQ(lost_disks_after_a_restart(), 0);
+  EXPECT_TRUE(printer_is_held());
+}
+
+TEST_F(Disks, FilesThatAreOnlyCopiedOrTouchedAreNotReplaced) {
+  start();
+  write_several_segments();
+  const config::Path data = config.replicas[0].data;
+  fs::copy(data, folder.path() / "copy");
+  for (const auto& entry : fs::directory_iterator(data)) {
+    fs::last_write_time(entry, fs::file_time_type::clock::now());
+    fs::permissions(entry, fs::perms::group_read, fs::perm_options::add);
+  }
+  std::this_thread::sleep_for(3s);
+  EXPECT_FALSE(fs::exists(data / "snapshot-000"));
+  await_health();
+}
+
+// A restart cannot know that the file was a spare, and not the journal's end.
+TEST_F(Disks, AHeaderThatIsOverwrittenUnderEveryRunningReplicaLosesNoLease) {
+  start();
+  hold_printer();
+  for (std::uint8_t replica = 0; replica < 5; ++replica) {
+    ASSERT_TRUE(
+        eventually([&] { return fs::exists(config.replicas[replica].data / "journal-004"); }));
+    overwrite(replica, "journal-003", 0);
+  }
   std::this_thread::sleep_for(2s);
-  stop_replicas();
-  start_replicas();
-  const auto is_lost = [](const auto& report) {
-    return !report || report->status.standing.trust == nopaxos::Trust::kLost;
-  };
-  KNOWN_ISSUE(!std::ranges::all_of(cluster->status().replicas, is_lost));
+  KNOWN_ISSUE(lost_disks_after_a_restart() == 0);
 }
 
 // The copies even find their originals' markers, which they must neither use nor spoil.

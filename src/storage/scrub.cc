@@ -1,0 +1,71 @@
+#include "storage/scrub.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace tidelock::storage {
+namespace {
+
+constexpr Duration kPausePerByte = 1us;
+constexpr Duration kLeastPause = 500ms;
+
+bool is_whole(Disk& disk, const Segment& segment) {
+  const Bytes bytes = disk.read(segment.file, 0, segment.size).value_or(Bytes());
+  if (bytes.size() < segment.size) return false;
+  const std::optional file = decode_header(ByteView(bytes).substr(0, kHeaderBytes), disk.name());
+  const auto* header = file ? std::get_if<SegmentHeader>(&file->contents) : nullptr;
+  if (header == nullptr || header->number != segment.number) return false;
+  ByteView rest = ByteView(bytes).substr(kHeaderBytes);
+  for (Link link = header->previous; const auto frame = get_frame(rest, header->salt, link);) {
+    rest.remove_prefix(frame->size);
+    link = frame->link;
+  }
+  return rest.empty();
+}
+
+}  // namespace
+
+bool Scrub::advance(Instant now) {
+  if (now < due_ || !journal_.ready()) return false;
+  if (!is_whole_.valid()) {
+    if (!journal_.is_replacing_files()) pause_ = kPausePerByte * begin_next_read();
+    return false;
+  }
+  if (is_whole_.wait_for(0s) != std::future_status::ready) return false;
+  due_ = now + std::max(pause_, kLeastPause);
+  const std::shared_ptr read = std::exchange(snapshot_, nullptr);
+  try {
+    if (is_whole_.get()) return false;
+  } catch (const Error&) {
+    // A restart could not read it either.
+  }
+  // What was read may have been replaced meanwhile.
+  if (read ? read != snapshots_.latest() : segment_ < journal_.segments().front().number) {
+    return false;
+  }
+  journal_.replace_files();
+  return true;
+}
+
+std::uint64_t Scrub::begin_next_read() {
+  const std::shared_ptr snapshot = std::static_pointer_cast<SnapshotFile>(snapshots_.latest());
+  if (snapshot && block_ < snapshot->blocks()) {
+    snapshot_ = snapshot;
+    is_whole_ = snapshot->verify_later(block_++);
+    return std::min(snapshot->size(), snapshot->block_bytes());
+  }
+  const auto& segments = journal_.segments();
+  const auto next = std::ranges::upper_bound(segments, segment_, {}, &Segment::number);
+  if (next == segments.end()) {
+    block_ = 0;
+    segment_ = {};
+    return begin_next_read();
+  }
+  segment_ = next->number;
+  is_whole_ =
+      disk_.read_later([&disk = disk_, segment = *next] { return is_whole(disk, segment); });
+  return next->size;
+}
+
+}  // namespace tidelock::storage

@@ -12,3 +12,15 @@ A replica that needs the entry to rebuild its own state still exits.
 **Cost.** One snapshot.
 
 **Test.** `Disks.DamageToALogThatHasLeftMemory…`.
+
+## Still open
+
+**Found by** an independent test of the core. A leader with one damaged entry, or a damaged snapshot, and two laggards answered nothing for 30 s, and changed views 69 times (P5b, D23). They served once a fourth replica returned.
+0.3.0 stands still too. Neither `status` nor the log names the damage (D27).
+
+**Cause.** The leader has executed slots that were stamped after its majority died. It may publish a snapshot of that state only once those slots are saved, which takes the laggards' votes, and they need the snapshot.
+Undoing those slots does not help, since the leader would rebuild its state from the damaged files. A follower executes only saved slots, so it can take the snapshot, unless it leads first.
+
+**What a fix would take.** Laggards would have to fetch a snapshot of unsaved state, and vote on it. Every rule of recovery and of view changes takes a snapshot to be saved, and a later view may drop those slots. That needs a change of the protocol and of its model, and was not tried.
+
+**Test.** `Standstill.TwoLaggardsCatchUp…` is expected to fail. It has a damaged snapshot, and passes without the damage.

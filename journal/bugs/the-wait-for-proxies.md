@@ -48,3 +48,13 @@ Lease time that stops while calls are answered [still stretches a grace](stopped
   The runbook's [new procedure](proxies-that-the-sequencers-file-lacks.md) makes that mix usual until both have restarted.
 
 No fix was tried. `DeadProxies.AreNotAwaitedAgainByAStandby…` are expected to fail.
+
+## Still open: both sequencers forget
+
+**Found by** a simulation of [the contest that once took over a minute](../flaky-tests.md). Each process stalled for up to 700 ms every 8 s, both proxies died, and six clients took turns at a lease of 300 ms.
+Without stalls, sixty turns took 47 s. With them, 21 of 200 seeds took over 60 s, and one 104 s. Without a controller, none of 50 did.
+
+**Cause.** Once the proxies are dead, only the sequencers and their frontends know that the 30 s are over. In the traced seed both stalled together, and the controller restarted both. They then await the proxies again, and a dead holder's lease is 30 s late (P8a, D44).
+
+After a power cut the sequencers start in the same state, and must wait. To tell the two apart, the end of the wait would have to be in the log. That changes the steering of lease time and a format, and was not tried.
+`DeadProxies.AreNotAwaitedAgainAfterBoth…` is expected to fail.

@@ -16,7 +16,10 @@ The story is `Standstill.AFrontendLeavesALinkThatFlapsInStepWithItsCalls`.
 
 **Seed 940004567 waits for its disk.** At 159b9e2b the needed replica must write a snapshot of 340 KB. In the simulator's pieces of 8 KB, that is 42 writes of 291 ms, or 12 s. It cannot vote sooner (B14).
 
-At that commit the other two seeds passed, and so did 5,000 fresh ones from 1540000001. Two stories were written after seed 940003630, and neither made a call late, so that case is not known to be mended.
+At that commit the other two seeds passed, and so did 5,000 fresh ones from 1540000001. Two stories were written after seed 940003630, and neither made a call late, so that case was not known to be mended.
+
+**Seed 940003630 is not mended.** At 4ef3729d its faults were played with the worse sequencer in office, for twelve choices of replicas and sequencers. With writes of 2.4, 4 and 8.6 s, a failover brought in the better one.
+With writes of 6 s none came, and each of six calls in a row took 24 s. `Standstill.ASequencerWhoseOnlyMajority…` is expected to fail. No fix was tried, since it would change the failure detector.
 
 **Test.** The tests of these seeds passed in silence whenever a change moved them, so stories have replaced them.
 `NeededDisk.AVerySlowLeaderIsReplacedInTimeThough…` forces a snapshot that takes over 10 s, and is expected to fail. `…BesideALaggardWithAShortSnapshot` and `NeededDisk.CallsEndInTimeThough…` pass.

@@ -143,6 +143,9 @@ TEST(NeededDisk, ALongSnapshotDoesNotCostTheSoundSequencerItsOffice) {
 // A replica with a slow disk becomes needed, because the donor of its snapshot has just died.
 // The history is short, so that the leases alone decide how long a snapshot takes.
 struct DeadDonor {
+  // A replica that is publishing a snapshot of its own takes no offer, so its fetch may begin late.
+  enum class Death { kAfterAFixedTime, kDuringTheFetch, kBeforeTheFetch };
+
   static Plan plan_for(std::uint64_t seed, std::size_t leases) {
     Plan plan = with_short_log(seed, leases);
     plan.limits.max_changes = 8;
@@ -150,12 +153,16 @@ struct DeadDonor {
   }
 
   DeadDonor(std::uint64_t seed, std::size_t leases) : DeadDonor(plan_for(seed, leases)) {}
-  explicit DeadDonor(const Plan& plan) : cluster(plan) {
+  explicit DeadDonor(const Plan& plan, Death death = Death::kAfterAFixedTime) : cluster(plan) {
     cluster.run_for(500ms);
     slow.slow_disk(260ms);
     cluster.follower(0).crash();
     fall_behind(cluster, slow, 8s);
-    cluster.run_for(1500ms);
+    if (death != Death::kBeforeTheFetch) cluster.run_for(1500ms);
+    if (death == Death::kDuringTheFetch && slow.status().fetched_percent == 0) {
+      cluster.run_until("the fetch begins", [&] { return slow.status().fetched_percent > 0; });
+      cluster.run_for(1s);
+    }
     cluster.follower(1).crash();
   }
 
@@ -183,10 +190,22 @@ TEST(NeededDisk, AReplicaThatIsNeededDoesNotFinishAnOutdatedSnapshotFirst) {
 
 TEST(NeededDisk, ADeadDonorsSnapshotThatIsOnlyJustWrittenInTimeDelaysNoCall) {
   for (std::uint64_t seed = 1; seed <= kDiskSeeds; ++seed) {
-    DeadDonor story(seed, 550);
+    DeadDonor story(DeadDonor::plan_for(seed, 550), DeadDonor::Death::kDuringTheFetch);
     EXPECT_TRUE(large_call_ends_in_time(story.cluster)) << seed;
     EXPECT_EQ(story.slow.status().events[Event::kSnapshotFetched], 1) << seed;
   }
+}
+
+// Without a head start, the same snapshot takes too long.
+TEST(NeededDisk, ASnapshotThatIsBegunOnlyOnceItIsNeededDelaysNoCall) {
+  std::uint64_t late = 0;
+  for (std::uint64_t seed = 1; seed <= kDiskSeeds && late == 0; ++seed) {
+    DeadDonor story(DeadDonor::plan_for(seed, 550), DeadDonor::Death::kBeforeTheFetch);
+    if (large_call_ends_in_time(story.cluster)) continue;
+    ++late;
+    ASSERT_TRUE(large_call_ends_soon(story.cluster)) << "it is a delay, and no standstill";
+  }
+  KNOWN_ISSUE(late == 0);
 }
 
 // The snapshot includes the workload's history, and takes about as long as a session lasts.

@@ -40,6 +40,6 @@ A first version refused such a configuration. `OldBackup.IsRestored…` failed, 
 | The founder counts for `max_ttl`. | Copies can grant sooner, by `shorten-wait`. To hold that back for `max_ttl` would make it useless. |
 | **The founder counts for a minute, which `shorten-wait` sits out.** | Chosen. |
 
-## What no rule closes
+## What is left
 
-A false word, to `shorten-wait`, or by `--first` or `--record-is-gone`, and a predecessor with which a new cluster shares nothing. See [what no server can know](what-no-server-can-know.md#a-fourth-attempt).
+A false word, to `shorten-wait`, or by `--first` or `--record-is-gone`, and a predecessor with which a new cluster shares nothing. No server can check a word. But most of these have [a fix that was tried, and declined for its price](what-no-server-can-know.md#where-each-case-stands).

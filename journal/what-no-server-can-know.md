@@ -29,12 +29,23 @@ machine would then have two or three votes of four or five, and break the promis
 
 ## Where each case stands
 
-An independent reader found that we had called some fixes impossible which we had only declined. The cases in this table **can** be closed, or narrowed, at a price. None of them has a proof that no fix exists.
+An independent reader refuted two of our arguments, and found that we had called some fixes impossible which we had only declined.
 
-| case | what really looks the same | the fix that exists | why it is not in |
+- [A cordon beyond the sync point](bugs/a-cordon-beyond-the-sync-point.md): **refuted,** and fixed for the disk that the new history begins from.
+- [Bytes that are overwritten under running replicas](bugs/overwritten-bytes.md): **refuted,** and fixed by a scrub. The twin holds only if the replica stops before it can read them.
+
+The cases in this table **can** be closed or narrowed, at a price. The twin of each proves only what its second column says. The counts are of real-process tests, run once on a busy machine with a limit of 45 s.
+
+| case | what no server can tell | the fix that exists | the attempt, and why it was not kept |
 |---|---|---|---|
-| A new cluster with keys from another place | A first cluster, and one that replaces another. That proves only that a false `--first` cannot be caught. | Without `--first`, grant nothing until `shorten-wait`. | [Tried](#a-fifth-attempt). Every script with a plain `init` hangs. |
-| A stale record: a false `--record-is-gone`, a raise by 0.3.0, a rollback, or [a lost raise](bugs/a-restore-believed-the-backups-file.md) | The record's machine has the same files with and without the raise. | Never trust a record. | Every recovery then stalls until an operator states a TTL from memory, which can be false too. |
+| A new cluster with keys from another place | Whether `--first` is true. | Without `--first`, grant nothing until `shorten-wait`. | [Tried](#a-fifth-attempt). Every script with a plain `init` hangs. |
+| A key is confirmed though its revocation was lost | Whether the operator's word is true. | Allow only new keys after a loss. | 5739d3e6: 20 of 35 tests of losses failed or timed out. It takes away a released command, and every runner is stopped until it has a new file. |
+| `shorten-wait` below a lease that only lost disks knew | The same. | Refuse a wait below the highest `max_ttl` that the replicas know. | f23f5358: 7 of 27 failed. It takes away the command's main use, so every recovery lasts ten minutes by default. A raise that was lost still needs the word. |
+| A stale record: a false `--record-is-gone`, a raise by 0.3.0, a rollback, or [a lost raise](bugs/a-restore-believed-the-backups-file.md) | On the record's machine, whether a raise passed it by. | Never trust a record. | 2f90c474: of 29 tests of restores, only that of this issue and two that expect a bounded wait changed. But every recovery then stalls until an operator states a TTL from memory, which can be false too. |
+| [A second set of disks](bugs/a-stray-init.md) revives a key | Whether a set is the first. | Suspend every key in a history with no founder. | 7633b4d9: of 21 tests, that of this issue changed, and four others failed or timed out. After a plain `init`, or a founder's late start, `client.key` is denied until `confirm-principal`. A script that adds that step revives the key again. |
+| [A replaced disk beside 0.2.0](bugs/two-lost-beside-an-old-release.md) | From its pre-vote, whether it was replaced or is only behind. | Judge the start of the view, which says what the candidate counted. Or demand `trust-disks` beside any empty disk while 0.2.0 runs. | The first was tried, and stalled 1 of 400 seeds for ever. It was not tried again. The second was not built: it gives up D26 during an upgrade. |
+| A stolen `proxy.key` gives other proxies false addresses | Nothing: there is no twin. | At a retirement, a proxy tries the list that it learned and its file's in turns. | 674e1018: its new test passed, but `Rotation.AProxyThatStartsOnAnOldFileDoesNot…` timed out, and that was not traced. It puts every proxy with an outdated file on trial at every retirement, so a mistake would cut off honest clients. |
+| A stolen `proxy.key` makes any principal's key | Nothing: there is no twin. | [The sequencer checks a proof on each call](role-keys.md#what-a-proxy-needs). | Not built. It is a change of the protocol, and puts cryptography on the one thread that cannot be multiplied. |
 
 ## A second attempt
 
@@ -93,7 +104,7 @@ What was tried against each:
   To grant nothing for `max_ttl` after every power cut would keep B1 in the first two rows, but not B15, and no power cut would be survived in less than ten minutes.
 - **Old servers, and the image.** Only a witness that both sides must reach would do, and then the loss of that witness stops a healthy cluster. The image's row closes only if a clean stop counts for nothing, as in 0.2.0.
 - **The halt.** To sync a record before each answer would tell the two apart, but would give no way on in the second, since no replica can run the request. So the loss is announced, and every lease ends.
-- **The key. A fix exists:** drop `confirm-principal`, so that every key is reissued after a loss. That withdraws half of D39, and stops the fleet until each runner has a new file. It was not built.
+- **The key. A fix exists:** drop `confirm-principal`, so that every key is reissued after a loss. That withdraws half of D39, and stops the fleet until each runner has a new file. It was [tried later](#where-each-case-stands).
 - **Two dates.** To wait for the third only when old disks return does not help. Unproven disks wait for all three places already, and two verified ones are just what any crash leaves (D24).
 - **`shorten-wait`.** A high-water TTL on a majority is lost with that majority. On every disk, it would refuse a longer lease while one replica is down, and a backup would still lack it. The default is the sure wait, and only the operator's live order cuts it.
 - **A new cluster. A stricter default exists:** without `--first`, grant nothing until `shorten-wait`. Every scripted first start would then hang, the one on Kubernetes too if it leaves that command out, and a false word would do the same harm. It was not built.
@@ -102,7 +113,7 @@ What was tried against each:
 ## A fifth attempt
 
 - **Bytes that are overwritten under running replicas** now have a test that is expected to fail, `Disks.BytesThatAreOverwritten…`. To exit when a file's time changes would make it worse: the state in memory is then the only sound copy, and the next snapshot would have saved it.
-  A scrub that takes a snapshot on damage would narrow the window, but not close it. It was not built.
+  A scrub that takes a snapshot on damage would narrow the window, but not close it. It [was built later](bugs/overwritten-bytes.md).
 - **`shorten-wait`, `--record-is-gone` and `confirm-principal`** are each the operator's live order already, and the default without the order is the safe one. A further flag would be one more word that can be false.
 - **A new cluster.** The stricter default was tried briefly: `wait_out_predecessor` waited a year in a history with no founder, so only `shorten-wait` could end it. That would also cover a second set of disks after a raise of `max_ttl`.
   Of the `Init` tests, 17 passed, and two failed since their clusters never granted. `Init.NewKeysElsewhere…` was still waiting when the run was stopped, and the rest had not run.

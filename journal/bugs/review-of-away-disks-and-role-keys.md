@@ -22,6 +22,7 @@ No server can tell a new cluster from a wiped one, so a person must. `--if-new` 
 The tests are in `tests/processes/role_keys_test.cc`, and each fails without its fix.
 
 By reading the code, the security page understated two powers. A thief that poses as a sequencer can lie to other proxies' clients, or give those proxies false addresses, which outlast a rotation. And a monitor's key can hold up a retirement.
+A fix for the addresses was [tried, and not kept](../what-no-server-can-know.md#where-each-case-stands).
 
 ## What held
 

@@ -22,5 +22,6 @@ At version 1, a recovery that needs unproven disks now also needs each replica t
 At version 1, so does a disk from the first `init` that has never logged anything. If f such disks keep a group waiting after a power cut, empty them and run `trust-disks`.
 
 **What is left.** A pre-vote of 0.2.0 has no generation, so a replaced disk sends the same one as a disk that is merely behind. The first must not count (D26), and the second must (D24). It counts as what it takes itself for. So does one that was emptied after its last pre-vote that was heard.
+That shows only that pre-votes cannot decide it, and not that [no fix exists](../what-no-server-can-know.md#where-each-case-stands).
 
 **The test** is `tests/faults/two_lost_beside_an_old_release.py`, with four replicas upgraded, with one rebooted one, with one verified one, and with one empty one. `DEAF=1` breaks the link. `INIT=1` makes a disk again. With `REPLACED=1` it is expected to fail.

@@ -1,0 +1,36 @@
+# Bytes that were overwritten under running replicas
+
+**Found by** reading the guarantees. It was a known issue, and [listed among those that no server can know](../what-no-server-can-know.md#a-fifth-attempt). An independent reader refuted that: a running replica can notice, and has a sound state to mend from.
+
+**How it showed.** A few old bytes were overwritten in the journals of five running replicas. At their next start all five disks were `lost`, and only `accept-loss` went on (B15).
+
+**Cause.** Nothing read those bytes until the restart. A quiet replica replaces its journal only after 256 MiB of log.
+
+| option | verdict |
+|---|---|
+| inotify | By reading: an event does not say who wrote, and the replica itself keeps opening, writing and closing these files. Another machine's write to a network file system gives none. |
+| The files' change times | The newest segment's always changes, and a quiet replica has only that one. `touch` and `chmod` change them too. |
+| Verify or take a snapshot at a clean stop | It does nothing for a crash, and a large state does not fit the time that a stop has. Not built. |
+| Exit on damage | That throws away the only sound copy. |
+| **A scrub, and a new snapshot on damage** | Chosen. It judges only checksums, as a start does, so copying or touching files is no alarm. |
+
+**Fix.** `Scrub` reads back the journal and the latest snapshot in the background. On damage the journal begins a new segment, the replica takes a snapshot, and a second new segment frees all the earlier ones.
+It never stops a replica. No read begins while one such replacement is under way, so a group that cannot save anything uses only one more segment.
+
+**Cost.** Each replica reads up to 1 MB a second, even when idle. No format changed. In four runs each of `peak-loss` at half its rate, on 32 quiet cores:
+
+| | p50, ms | p99, ms | p99.9, ms |
+|---|---|---|---|
+| before | 1.04 to 1.19 | 2.4, 2.5, 2.8, 5.4 | 4.2, 4.7, 4.7, 10.7 |
+| with the scrub | 1.04 to 1.13 | 2.7, 2.8, 2.8, 2.9 | 5.4, 5.9, 7.5, 10.3 |
+
+The first run was disturbed. Without it, the scrub seems to add 0.2 ms to p99 and about 2 ms to p99.9.
+
+**Tests.** `Disks.BytesThatAreOverwritten…` was expected to fail. It now waits for the mending and not for 2 s, and demands that no disk is lost and that the lease is held.
+`Disks.ASnapshotThatIsOverwritten…` and `Disks.FilesThatAreOnlyCopiedOrTouched…` are new.
+
+**What is left.**
+
+- A replica that stops before the scrub comes round, which can take minutes, is as before. A faster scrub would narrow that. None closes it, since the power can fail just after the overwrite.
+- A damaged header stays in its file, in use or not, and a start cannot know that it was not the journal's end. `Disks.AHeaderThatIsOverwritten…` is expected to fail.
+  A fix exists: check every file's header, and blank the damaged ones once the header that frees them is durable. It was not built, since a mistake in that order would itself destroy a journal.

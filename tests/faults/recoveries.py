@@ -3,6 +3,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
 from lab import FOLDER, heal, last_line, need, shell, tidelock, verdict, within
 from separate_files import Machine, Site
@@ -281,7 +282,7 @@ def last_writes() -> None:
     verdict('"cordon' in shown and "of-n" not in principals, f"{shown} {principals}")
 
 
-def last_writes_elsewhere() -> None:
+def last_writes_elsewhere(tries: int = 6) -> None:
     """O8: of the two disks that are left, one has logged the cordon, and the other knows of more saved writes."""
     site = Site(replicas=5, max_ttl="1s")
     desk, hosts = site.desk, ", ".join(machine.host for machine in site.replicas)
@@ -296,8 +297,9 @@ def last_writes_elsewhere() -> None:
         name = f"n{os.urandom(8).hex()}"
         desk.must("wait-healthy")
         shell(f"nft 'add rule inet lab input ip saddr {{ {hosts} }} ip daddr {longer.host} drop'")
-        for earlier in range(5):
+        for earlier in range(3):  # The other disk must hear that one is saved, and then record that.
             desk.must("cordon", f"earlier-{earlier}")
+            time.sleep(0.1)
         surer.stop()
         desk.must("cordon", name)
         if logs(longer, name):
@@ -313,6 +315,12 @@ def last_writes_elsewhere() -> None:
     heal()
     for machine in site.servers():
         machine.start()
+    # A replica that serves reads learns from the sequencer what is saved, and so may be the source after all.
+    offer = within(40, lambda: "--confirm" in (said := desk.cli("accept-loss").stderr) and said)
+    if tries > 1 and f"those that replica {longer.index} knows" in str(offer):
+        for machine in site.servers():
+            machine.stop()
+        return last_writes_elsewhere(tries - 1)
     site.accept_loss()
     desk.must("confirm-principal", "default")
     shown = desk.must("get", name, "--json")

@@ -6,13 +6,10 @@
 
 **Cause.** A restored cluster has a new cluster key, so no inherited credential has a key. Nothing recorded that.
 
-**Fix.** At cluster version 3, `restore` makes each inherited credential its own predecessor, which needs no new field. `rotate-principal` gives such a credential no grace.
-`write-principal-key` first confirms it, which clears the mark.
+**The fix that failed.** In 4270359a, `restore` marked each inherited credential as never issued, and `rotate-principal` gave such a credential no grace. `write-principal-key` cleared the mark.
+But the command of 0.3.0 writes a key without telling the cluster. An independent test wrote one so, ran a job with it, and rotated into a new file with `--grace 1h`. The job lost its lease at once.
+To end a key in use is worse than a needless grace, so the fix was undone.
 
-**What the first draft got wrong,** by reading. It also marked a credential that was suspended in the backup, which could then never be confirmed.
-And its `write-principal-key` rotated the credential, which would have ended a key that the command of 0.3.0 had written.
+**Not tried.** Always give the grace, and let the next rotation end it without `--force`. That would still end such a key unasked, one rotation later.
 
-**Cost.** After a restore, a principal's first `write-principal-key` is a write. The command of 0.3.0 does not make that write. So a key that it wrote gets a grace only if the rotation names that key's file,
-or this release's `write-principal-key` has run since. A key that is first written while a rotation is under way can get none either.
-
-**Tests.** `OldBackup.AKeyThatNobodyHas…` was expected to fail. `OldBackup.AKeyThatWasWrittenElsewhere…`, `OldBackup.AKeyInTheRotatedFile…` and `Successor.AKeyThatIsSuspendedInABackup…` guard what must not change.
+**Test.** `OldBackup.AKeyThatNobodyHas…` is expected to fail.

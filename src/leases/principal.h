@@ -53,12 +53,6 @@ constexpr PrincipalId principal_of(nopaxos::Credential credential) {
 inline constexpr Serial kSuspended = fresh_serial(0, 0xffff);
 constexpr bool is_suspended(nopaxos::Credential newest) { return serial_of(newest) == kSuspended; }
 
-// A restored cluster has a new cluster key, so nobody has a key for an inherited credential. Such a
-// credential is its own predecessor, with no grace, until it is confirmed or replaced.
-constexpr bool was_never_issued(nopaxos::Credential newest, nopaxos::Credential previous) {
-  return newest == previous;
-}
-
 // Whoever has the cluster key. It may do anything, and it alone manages principals.
 inline constexpr nopaxos::Credential kOperator{0};
 inline constexpr std::string_view kOperatorsName = "operator";  // As an actor.

@@ -137,7 +137,7 @@ struct Administer {
     Millis left{};            // At most.
   };
   struct ConfirmKey {
-    nopaxos::Credential key;  // It is in use. Fails unless it is suspended or was_never_issued().
+    nopaxos::Credential key;  // It works again. Fails unless an accepted loss has suspended it.
   };
   // Changes only what it names, so no other change makes it fail. See leases/policy_edit.h.
   struct Edit {

@@ -109,13 +109,6 @@ struct AdminSession {
         key_file.string(), principal.name);
   }
 
-  // Whether the key file was written under a present cluster key, and not before a restore.
-  [[nodiscard]] bool has_current_key_file() const {
-    const seal::ClusterKey* source = earlier_key ? keyring.find(earlier_key->epoch) : nullptr;
-    return source != nullptr &&
-           source->share().principal_secret(earlier_key->credential) == earlier_key->secret;
-  }
-
   void write_key(const leases::Principal& principal, const fs::path& key_file) const {
     // NOLINTNEXTLINE(clang-analyzer-core.CallAndMessage): it cannot see into a Result.
     const seal::PrincipalKey key = keyring.issue(principal.credential);
@@ -279,11 +272,6 @@ struct RotatePrincipal : Target {
     session.require_own_file(found.value(), key_file);
     const auto rotate = [&](const leases::Principal& seen) {
       Administer::Rotate change{grace, force, draw_serial()};
-      // The commands of 0.3.0 write a key file without telling the cluster.
-      if (leases::was_never_issued(seen.credential, seen.previous) &&
-          !session.has_current_key_file()) {
-        change.grace = 0ms;
-      }
       if (leases::is_suspended(seen.credential)) {  // The suspended key ends at once.
         change = {.serial = leases::serial_after(leases::serial_of(seen.previous), change.serial)};
       }
@@ -313,16 +301,6 @@ struct WriteKey : Target {
           "the key of {} is suspended; run `tidelock confirm-principal` first, or make a new key "
           "with `tidelock rotate-principal`",
           name);
-    }
-    // The cluster must know that the key is in use, or the next rotation would give it no grace.
-    if (leases::was_never_issued(found->credential, found->previous)) {
-      const Result<leases::Principal> confirmed = session.administrator.change(
-          based_on(found.value(), Administer::ConfirmKey{found->credential}));
-      found = session.find(name);  // Another command may have come first.
-      if (!found) return report(options, found.failure());
-      if (!confirmed && leases::was_never_issued(found->credential, found->previous)) {
-        return report(options, confirmed.failure());
-      }
     }
     session.write_key(found.value(), key_file);
     show(options, found.value());

@@ -168,9 +168,7 @@ Result PrincipalTable::shorten_grace(const Account& account, Administer::Shorten
 }
 
 Result PrincipalTable::confirm(const Account& account, Administer::ConfirmKey change) {
-  const bool awaits_confirmation =
-      is_suspended(account.credential) || was_never_issued(account.credential, account.previous);
-  if (!awaits_confirmation || account.previous != change.key) {
+  if (!is_suspended(account.credential) || account.previous != change.key) {
     return Failed{
         Failed::Reason::kInvalid,
         fmt::format("that key of {} is not suspended; nothing was changed", account.name)};
@@ -196,10 +194,6 @@ void PrincipalTable::shorten_graces(Duration by) {
 // `restore` writes the new client.key before any server runs, so its credential must be known.
 void PrincipalTable::inherit(const PrincipalTable& predecessor) {
   copy_without_graces(predecessor);
-  for (const auto& [name, account] : by_name_) {  // See was_never_issued().
-    if (version_ < nopaxos::kVersion3 || is_suspended(account->credential)) continue;
-    rows_.edit(*account).previous = account->credential;
-  }
   const auto found = by_name_.find(Bytes(kDefaultPrincipal));
   if (found == by_name_.end()) return;
   constexpr nopaxos::Credential kFirst = credential_of(1, 0);

@@ -11,7 +11,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [clean-stops](clean-stops.md): a cleanly stopped disk counts after a reboot, beside the peers that it named; and the setting that trusts disks.
 - [zones-and-spares](zones-and-spares.md): frontends route clients to their own zone, and a spare does what an operator would.
 - [lent-log](lent-log.md): a donor keeps the log after a snapshot that it has lent.
-- [what-no-server-can-know](what-no-server-can-know.md): the disasters for which no fix can exist, with the arguments.
+- [what-no-server-can-know](what-no-server-can-know.md): the disasters that servers cannot detect: the arguments, those that were refuted, and the fixes that were declined.
 - [view-change](view-change.md): why a new leader takes one best log instead of merging.
 - [failure-detector](failure-detector.md): seven rules and one end-to-end signal, in place of ten patches.
 - [measured-timeouts](measured-timeouts.md): timeouts that follow round trips, and one kind of backoff.

@@ -332,6 +332,9 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-replaced-machine-that-stopped-elections](a-replaced-machine-that-stopped-elections.md): its pre-vote passed for its successor's.
 - [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` dropped the end of the log; a fix that was undone, and one that takes only restrictions.
 - [a-grace-for-a-key-that-nobody-had](a-grace-for-a-key-that-nobody-had.md): after a restore, the second rotation was refused.
+- [overwritten-bytes](overwritten-bytes.md): a running replica did not notice damage to its files; the scrub, and its cost.
+- [a-restore-believed-the-backups-file](a-restore-believed-the-backups-file.md): a restored cluster allowed leases that no record knew.
+- [starting-over-on-a-replicas-machine](starting-over-on-a-replicas-machine.md): `init` asked for no word where only a disk had been made.
 - [an-edit-before-the-first-start](an-edit-before-the-first-start.md): an edit of `max_ttl` after `init` passed by the record.
 - [a-peer-asked-for-a-damaged-entry](a-peer-asked-for-a-damaged-entry.md): a replica with a sound state exited.
 - [an-offer-before-the-refusal](an-offer-before-the-refusal.md): `accept-loss` could offer its code beside a live server.

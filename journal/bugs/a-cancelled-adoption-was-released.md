@@ -37,3 +37,20 @@ A cancel that puts back what was there before does not escape this:
 - A transfer, or an adoption with no hand-off, has already ended the old token, and watchers and `validate` have said so. That token cannot be current again.
 
 We keep O1, since a rival in the middle of a succession costs a job, and an idle name costs one TTL. `Leftovers.WhatAnUnknownAdoptionWon…` is expected to fail.
+
+### A grant that comes too late
+
+This case differs from a freed call, since the program is still there to be told. tidelock.h and result.h say of `too_late` that the client is releasing the grant.
+
+**That code keeps its promise.** C++, C, Python, Go and the command report it only if the call spent no handle, and such a grant is released. A late adoption or redemption ends as `unknown`, whose text says that the lease is kept.
+With real processes, and answers lost for 3.5 s, Python's `acquire` and `acquire_all` ended as `too_late`, and its `adopt` and `redeem` as `unknown`. Java says `too_late` with `outcomeUnknown()`, and promises no release.
+
+**N18 is still broken for a late adoption.** The client first renews the late grant, and one of three things follows:
+
+- The renewal is answered in time. The call succeeds.
+- The lease is gone. Nothing is left to release.
+- The renewals are late or unanswered, so the lease may live on, as it does through an outage.
+
+Only the third is a choice. The client could release the lease and say `too_late`, so that the program does not retry. But the adopter is alive and its adoption has taken effect, so the waiting rival would get in, against O1; O7 allows that only for a dead adopter.
+It could renew until an answer comes in time. But on a path that is slower than the TTL, the call would never end, and nobody could ever use the name.
+So it keeps the lease and says `unknown`, and from then on the two runs above apply.

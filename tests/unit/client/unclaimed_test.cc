@@ -64,6 +64,20 @@ TEST_F(SpentHandles, ACancelledAdoptionIsKeptForAWholeTtl) {
   EXPECT_FALSE(rival->has_value());
 }
 
+TEST_F(SpentHandles, AnAdoptionWhoseTermHasEndedIsKeptForAWholeTtl) {
+  const auto term = bob.hold("term", 1h);
+  const Call call;
+  Claim claim = bob.claim(call.result);
+  claim.condition = leases::Condition{"term", term->belief().token};
+  const Acquirer::Wait wait = bob.acquirer.adopt(old->handle(), world.now, claim);
+  world.run_for(19s);  // Its next poll is almost due.
+  term->release(world.now, {});
+  world.run_for(10ms);
+  bob.acquirer.abandon(wait, world.now);
+  world.run_for(59s);
+  KNOWN_ISSUE(world.await(adopt().result).holdings.size() == 1);
+}
+
 TEST_F(SpentHandles, ARetryGetsTheLeaseThatTheLastPollWon) {
   const Call call = adopt();
   world.run_for(59s);

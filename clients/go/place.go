@@ -37,9 +37,11 @@ func newLanes() lanes {
 type place struct {
 	seat
 	turn, poll chan struct{}
+	wasKept    bool // By a keep-alive, since the waiter's last confirm.
 }
 
 func (p *place) onKept(_ Instant, answer *keptAlive) {
+	p.wasKept = true
 	if p.fallDueAt(p.group.session.now.Add(p.group.pause)); answer.Called.has(p.number) {
 		nudge(p.turn)
 	}
@@ -87,6 +89,9 @@ func (w *waiter) standInLine(ctx context.Context, name string, queued placeInLin
 			// Urgent calls have the first claim on a rate, so the polls of many waiters would use all of it.
 			t.urgent = entered != w.client.lanes.polls || !s.isOverRate() || len(s.waiters) <= maxConfirms
 			slowPollAt = s.now.Add(slowPollInterval)
+			if p.wasKept {
+				p.wasKept, w.patience = false, keyPatience{}
+			}
 		})
 		leases, stillQueued, err := w.ask(ctx, t)
 		<-entered

@@ -30,6 +30,25 @@ func TestWaitsOutlastTheMomentBeforeARotatedKeyArrives(t *testing.T) {
 	must(gang())
 }
 
+func TestAWaitOutlastsOneRotationAfterAnother(t *testing.T) {
+	holder, config := connect(t, patient(t)), patient(t)
+	config.KeyFile = filepath.Join(t.TempDir(), "key")
+	tidelock := func(words ...string) { must(exec.Command(os.Getenv("TIDELOCK_PROGRAM"), words...).Output()) }
+	tidelock("add-principal", "go-rotations", config.KeyFile, "--hold", t.Name())
+	c, held := connect(t, config), must(holder.Acquire(ctx, t.Name(), forAnHour))
+	wait := later(func() (*Lease, error) { return c.Acquire(ctx, t.Name(), forAnHour) })
+	awaitCounts(t, holder, 1, 1)
+	for round := 0; round < 2; round++ {
+		next := filepath.Join(t.TempDir(), "key")
+		tidelock("rotate-principal", "go-rotations", next, "--grace", "0s")
+		time.Sleep(500 * time.Millisecond) // So that a poll is denied.
+		failsAs(t, os.Rename(next, config.KeyFile), nil)
+		time.Sleep(keyPatienceLasts)
+	}
+	failsAs(t, held.Release(ctx), nil)
+	must(wait())
+}
+
 func TestACancelledAdoptionProlongsItsTicket(t *testing.T) {
 	old, c := connect(t, patient(t)), connect(t, patient(t))
 	lease := must(old.Acquire(ctx, t.Name(), forAnHour))

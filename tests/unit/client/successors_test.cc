@@ -178,6 +178,30 @@ TEST_F(Successors, WaitsOutlastTheMomentBeforeARotatedKeyArrives) {
   EXPECT_EQ(world.await(wait).holdings.size(), 1);
 }
 
+TEST_F(Successors, AWaitOutlastsOneRotationAfterAnother) {
+  const auto holder = ada.hold("a", 1min);
+  const auto wait = cat.acquire("a", 10s, kForever);
+  for (int rotation = 0; rotation < 3; ++rotation) {
+    world.run_for(4s);
+    world.credential = leases::credential_of(leases::principal_of(leases::kOperator), 7);
+    world.run_for(500ms);
+    world.credential = leases::kOperator;
+  }
+  holder->release(world.now, {});
+  EXPECT_EQ(world.await(wait).holdings.size(), 1);
+}
+
+TEST_F(Successors, AReleaseOutlastsTheMomentBeforeARotatedKeyArrives) {
+  const auto holder = ada.hold("a", 1min);
+  world.credential = leases::credential_of(leases::principal_of(leases::kOperator), 7);
+  holder->release(world.now, {});
+  world.run_for(250ms);
+  world.credential = leases::kOperator;
+  ada.client.on_new_key(world.now);
+  world.run_for(5s);
+  KNOWN_ISSUE(world.service.census().leases == 0);
+}
+
 TEST_F(Successors, AWaitIsDeniedIfNoNewKeyArrives) {
   const auto holder = ada.hold("a", 1min);
   const auto wait = cat.acquire("a", 10s, kForever);

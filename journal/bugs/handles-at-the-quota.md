@@ -47,3 +47,15 @@ A script that is killed says no `Goodbye`. So four such scripts a second filled 
 **Cost.** Such a guest that is paused for 10 s must register again, and its open writes end as unknown.
 
 **What remains.** 1,000 guests that have all just been heard from look the same whether they run or were killed. If they run, D19 forbids evicting one. If they were killed, it demands that. A bounded table cannot do both.
+
+## A test of eviction that was dropped
+
+A test with real processes set `client_idle` to 3 s, acquired a lease, detached it, renewed it by its handle, and idled. It failed 5 of 5 runs, and was dropped with no trace. Its text is lost, so three forms of it were run, with the same times at 3615f924 and after fbc7e07e:
+
+| the client | was evicted | why |
+|---|---|---|
+| registered after `set-limit`, with a TTL of 1 s | after 3.1 s | |
+| the same, with a TTL of 12 s | after 13.6 s | A running client refreshes its identity until the longest TTL that it was granted has passed, even if the lease is detached. |
+| registered before `set-limit` | not in 30 s | A present client keeps the longer time, as settings.md says. |
+
+Both delays are intended, and either fails a test that expects an eviction after 3 s. In every form the client's next call succeeded. `idle_clients.py` now checks an idle client, an earlier one and a killed guest.

@@ -1,4 +1,7 @@
 // Real replicas restart while two of five are down.
+#include <fstream>
+#include <sstream>
+
 #include "processes/running.h"
 
 namespace tidelock::server {
@@ -56,6 +59,10 @@ TEST_F(ZoneDown, ALeaderWithASlowDiskParksItInPlaceOfHandingOver) {
   cluster->delay_syncs(leader, 600ms);
   cluster->terminate(replica_member(leader));
   ASSERT_TRUE(eventually([&] { return cluster->pid(replica_member(leader)) == 0; }));
+  std::ostringstream log;
+  log << std::ifstream(cluster->log_file(replica_member(leader))).rdbuf();
+  const std::string last_words = log.str().substr(log.str().rfind("handing over before stopping"));
+  EXPECT_THAT(last_words, testing::Not(testing::HasSubstr("view changed")));
   cluster->delay_syncs(leader, 0s);
   cluster->reboot(leader);
   cluster->start(replica_member(leader));

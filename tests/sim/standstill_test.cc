@@ -512,6 +512,25 @@ TEST(Standstill, AFastDiskThatIsFarAwayDoesNotHurryASlowOne) {
   }
 }
 
+// A rebuild counts as work whether or not it gets on, and no follower is far enough ahead to
+// object.
+TEST(Standstill, ALeaderWhoseStateMachineIsStuckInARebuildIsReplaced) {
+  Cluster cluster({.settings = {.snapshot_after_bytes = 4 << 10, .log_tail_bytes = 0}});
+  expect_service(cluster, 500ms, 1s);
+  ReplicaHost& stuck = cluster.follower(0);
+  stuck.block_executor(true);
+  stuck.crash();
+  stuck.start();
+  cluster.run_for(500ms);
+  cluster.leader().crash();
+  const CallPtr call = cluster.add_client({.retry_for = 1h}).acquire("printer");
+  cluster.run_for(kProgressBound);
+  const bool in_time = call->ended();
+  stuck.crash();
+  ASSERT_TRUE(cluster.await(call)->granted());
+  KNOWN_ISSUE(in_time);
+}
+
 // The other sequencer would have a majority of fast disks. But slots are still answered, so it is
 // never tried.
 TEST(Standstill, ASequencerWhoseOnlyMajorityHasAVerySlowDiskMakesWayForABetterOne) {

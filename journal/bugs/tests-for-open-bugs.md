@@ -26,7 +26,7 @@ The story kills the donor 1.5 s after the laggard wakes, and assumes that the fe
 The whole snapshot takes over 10 s on that disk. So the delay is real (P5b), and is the known one of a needed disk that must first write a snapshot. A publication cannot be given up, and no fix was tried.
 
 The story is now two. The first keeps its seeds, its bound and its timing, but if no fetch has begun by then, the donor dies a second after one does. All 123 seeds that were tried end within 9.5 s, among them the four that were late.
-In `NeededDisk.ASnapshotThatIsBegunOnly…` the donor dies before the fetch. Ten of twelve seeds are late, and it is expected to fail.
+In `NeededDisk.ASnapshotThatIsBegunOnly…` the donor dies before the fetch. Ten of twelve seeds are late, and it is expected to fail. It also runs the old story as it was.
 A first attempt waited until 16% was fetched, and 4 of 63 seeds were still late. In the two that were looked at, the laggard began again with another donor.
 
 ## Fixes that were undone
@@ -37,6 +37,6 @@ The product's part of 17f43611, fbc7e07e, b3145787, 7b4a8e50, b0098639, e8d91ed9
 |---|---|---|
 | `AcceptLoss.IsRefusedIfTheReplicasHearASequencer…` | The window is too short. | [A second test](an-offer-before-the-refusal.md) holds it open, and fails without the fix. |
 | `Examples.TheSchedulerGetsAMachine…` | The example did not hang for good. Its watch ended after a minute. | It must finish within 30 s, and fails without the fix. |
-| `ZoneDown.ALeaderWithASlowDisk…` | The old code had 4 s for that. The test guards the shorter deadline. | It also passes if a needed leader hands over again. |
+| `ZoneDown.ALeaderWithASlowDisk…` | The old code had 4 s for that. The test guards the shorter deadline. | It also passed if a needed leader handed over again. It now reads the log for a new view, and then fails. |
 | `Successors.AWaitIsDeniedIf…` | The old code had no patience to limit. | It fails if the patience never ends. |
 | `SpentHandles.ARetryGetsTheLeaseThatTheLastPollWon` | The old code sent no last poll. | It fails if that poll's grant is dropped. |

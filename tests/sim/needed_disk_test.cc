@@ -198,12 +198,15 @@ TEST(NeededDisk, ADeadDonorsSnapshotThatIsOnlyJustWrittenInTimeDelaysNoCall) {
 
 // Without a head start, the same snapshot takes too long.
 TEST(NeededDisk, ASnapshotThatIsBegunOnlyOnceItIsNeededDelaysNoCall) {
+  using enum DeadDonor::Death;
   std::uint64_t late = 0;
-  for (std::uint64_t seed = 1; seed <= kDiskSeeds && late == 0; ++seed) {
-    DeadDonor story(DeadDonor::plan_for(seed, 550), DeadDonor::Death::kBeforeTheFetch);
-    if (large_call_ends_in_time(story.cluster)) continue;
-    ++late;
-    ASSERT_TRUE(large_call_ends_soon(story.cluster)) << "it is a delay, and no standstill";
+  for (const DeadDonor::Death death : {kAfterAFixedTime, kBeforeTheFetch}) {
+    for (std::uint64_t seed = 1; seed <= kDiskSeeds; ++seed) {
+      DeadDonor story(DeadDonor::plan_for(seed, 550), death);
+      if (large_call_ends_in_time(story.cluster)) continue;
+      ++late;
+      ASSERT_TRUE(large_call_ends_soon(story.cluster)) << "it is a delay, and no standstill";
+    }
   }
   KNOWN_ISSUE(late == 0);
 }

@@ -1,0 +1,34 @@
+# A sweep of 41,291 fresh seeds
+
+**Found by** the simulator. No seed broke a rule of safety. Five missed a bound on time or traffic, all at 4ef3729d. After later fixes, at b27888aa, 2,763 more seeds passed.
+
+| trial at 4ef3729d | seeds | failed |
+|---|---|---|
+| plain, of which half begin at cluster version 1 | 24,000 | 4 |
+| `version 2` | 3,872 | 0 |
+| `random lasting faults` | 2,250 | 1 |
+| `clean stops` and `moves` | 3,872 | 0 |
+| the three trials of resizing, `replacing` and `torn changes` | 4,534 | 0 |
+
+## A leader that is stuck in a rebuild
+
+**How it showed.** In seed 49606400090832955 of `random lasting faults`, nothing was answered for 40 s (P5b). A replica's executor hung. It fetched a snapshot, and was then elected.
+
+**Cause.** `Executor::submit_rebuilding` tells the failure detector of work in every turn, whether or not the state machine has finished a job. The timer that finds a stuck state machine watches only slots.
+The leader would make way for a follower that is 1,024 slots ahead, but a sequencer that gets no answers stamps two slots a second.
+
+**What a fix would take.** That timer would have to cover the jobs of a rebuild. If its limit is too short for a large state or a slow disk, a cold start has election after election. That needs runs with ten million leases, and was not tried.
+
+**Test.** `Standstill.ALeaderWhoseStateMachineIsStuckInARebuild…` is expected to fail.
+
+## The other four
+
+- **12544375506600805 and 23256795191444618** stand still after the storm. One disk went back to a copy from before its first view, and another rebooted. The first never sends its promise.
+  By reading, that is [the cost of a rule at cluster version 1](two-lost-beside-an-old-release.md): the operator must empty that disk and run `trust-disks`, and the simulated one does not empty it. No story shows it.
+- **28045500032745656** has a bare majority with writes of 720 ms. Slots are answered throughout, but a new client's calls take over 10 s. It looks like [a known kind](failovers-in-overload.md#the-failing-seeds), and was not traced further.
+- **56184632734909728** sends 1.92 datagrams a call in an outage of 60 s. That is a known kind too, and was not traced.
+
+## Earlier seeds
+
+The [nine seeds with twins](review-of-copies.md) still cannot be replayed, since neither their numbers nor their plan was kept. Their check failed in none of these seeds, which do not have that plan's many twins.
+[Seed 10448367662399889](two-false-alarms-of-the-simulator.md#seeds-that-were-not-fixed) passes at 4ef3729d. A second reading of its old trace agrees that lease time stopped 95 ms after a slot was answered, and did not explain the check's count either.

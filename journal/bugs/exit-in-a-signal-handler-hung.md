@@ -12,6 +12,6 @@ That thread starts with the first client, since starting it at exit would need `
 **Still open.** A first test also interrupted calls that allocate, and one program in 16 hung after the library's handler had returned: glibc's `exit` calls `free`, inside the interrupted `malloc`.
 That happens to any program that allocates. The library could avoid its share only by blocking signals around every call, at two system calls each.
 
-**Test.** `Hardship.ExitEndsThoughASignalHandlerCallsIt`.
+**Tests.** `Hardship.ExitEndsThoughASignalHandlerCallsIt`. `Hardship.ExitEndsThoughItsSignalInterrupted…` is expected to fail: 11 of its 80 children hung in five runs, and it tries up to 480.
 
 **Cost.** One idle thread in a C or Python process, while it has a client.

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <map>
 
+#include "support/known_issue.h"
 #include "support/shell.h"
 #include "tidelock/client.h"
 #include "tidelock/tidelock.h"
@@ -133,6 +134,33 @@ TEST_F(Hardship, ExitEndsThoughASignalHandlerCallsIt) {
   std::vector<std::string> names;
   for (const char letter : std::string("abcdefghijklmnop")) names.emplace_back(1, letter);
   EXPECT_THAT(exit_codes_of(names), ::testing::Each(::testing::Pair(::testing::_, 0)));
+}
+
+// Only some of these signals arrive inside malloc, so it tries until a child hangs.
+TEST_F(Hardship, ExitEndsThoughItsSignalInterruptedACallThatAllocates) {
+  if (!hardship().empty()) {
+    tidelock_client* client = tidelock_open(nullptr, nullptr, 0);
+    if (client == nullptr) ::_exit(kSetUpFailed);
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): programs do this.
+    std::ignore = std::signal(SIGPROF, [](int) {
+      ::alarm(5);  // It ends a child that hangs.
+      std::exit(0);
+    });
+    const itimerval soon{.it_value = {.tv_usec = 20'000}};
+    ::setitimer(ITIMER_PROF, &soon, nullptr);
+    const std::string name(2000, 'n');
+    for (;;) tidelock_call_free(tidelock_get(client, name.c_str(), 0));
+  }
+  std::vector<std::string> names;
+  for (const char letter : std::string("abcdefghijklmnop")) names.emplace_back(1, letter);
+  bool all_ended = true;
+  for (int round = 0; round < 30 && all_ended; ++round) {
+    for (const auto& [name, code] : exit_codes_of(names)) {
+      ASSERT_NE(code, kSetUpFailed);
+      all_ended &= code == 0;
+    }
+  }
+  KNOWN_ISSUE(all_ended);
 }
 
 }  // namespace

@@ -44,7 +44,11 @@ class Running : public testing::Test {
   ClusterStatus start() {
     cluster.emplace(file, config, LocalCluster::Options{servers_program, true});
     client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
-    if (NoFailover::kShipped) no_failover.emplace(*cluster);  // It then only prints them.
+    if (NoFailover::kShipped) {  // It prints the failovers that no test causes on purpose.
+      using enum Reason;
+      no_failover.emplace(
+          *cluster, std::initializer_list{kFailover, kSequencerExited, kLeaderExited, kStartup});
+    }
     return await_health();
   }
 

@@ -38,6 +38,10 @@ Among equals it is now one of the newest release, with the longest log. After `h
 
 **Tests.** `recoveries.py last-writes` in `tests/faults` failed before. `LoggedBeforeALoss.*` check what is taken and what is not.
 
+**What a test of that fix found.** A source that had led, and had not restarted, made the snapshot from state that it had executed beyond its sync point. So an `uncordon` that was reported as not executed still took effect.
+That was an old bug, but the preference for the longest log made such a source likelier. The source now first rebuilds its state at its sync point, unless it has halted, and then reads the rest like any other (`recoveries.py deposed-leader`, which failed before).
+So its last confirmed writes are dropped too, except for restrictions, as they would be after its restart. With a very large state the rebuilding can outlast the order, and the command must then be run again.
+
 **What is left** can be fixed, and was not.
 
 - Another remaining disk can have the longer log, though its sync point is lower. Its cordons are dropped (`recoveries.py last-writes-elsewhere`, expected to fail).

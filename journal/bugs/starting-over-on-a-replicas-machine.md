@@ -13,4 +13,7 @@ If an earlier cluster's keys had been made there, `init` trusted that cluster's 
 
 **Tests.** `recoveries.py start-over-at-a-replica` and `stale-record` in `tests/faults` failed before.
 
+**What a test of that fix found.** Commands with different configurations and one key folder wrote that file at once, and 7 of 60 failed. They now take turns by a lock on the key (`recoveries.py shared-key-folder`).
+A lock on the folder would wait for ever if the key lay in the data directory.
+
 **What is left.** A folder that only ever got copies of the keys, or is read-only, knows nothing once they are moved away. That is [a new cluster with keys from another place](../what-no-server-can-know.md#where-each-case-stands).

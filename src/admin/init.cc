@@ -183,6 +183,7 @@ void note_disk(const config::Config& config, std::uint8_t replica) {
 void note_cluster(const config::Config& config) {
   const TtlRecord record(config);
   if (!record.is_writable()) return;
+  const std::optional lock = lock_config(config.cluster_key);  // Configurations may share a key.
   if (record.longest_ttl() && !record.longest_ttl(lineage_of(config))) record.erase();
   record_max_ttl(config, config.limits.max_ttl);
 }

@@ -1,8 +1,10 @@
 """D36, D38: a recovery goes ahead, and waits out the longest TTL, wherever that was set."""
+import json
 import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 
 from lab import FOLDER, heal, last_line, need, shell, tidelock, verdict, within
@@ -327,6 +329,48 @@ def last_writes_elsewhere(tries: int = 6) -> None:
     verdict('"cordon' in shown, shown)
 
 
+def deposed_leader() -> None:
+    """O8: the one replica that is left still runs, and as a leader executed an `uncordon` that the others never saved."""
+    site = Site(max_ttl="1s")
+    desk, reason = site.desk, os.urandom(8).hex()
+    desk.must("add-principal", "ops", desk.folder / "ops.key", "--admin", "")
+    (desk.folder / "ops.key").rename(desk.folder / "client.key")
+    desk.must("cordon", "printer")
+    client = tidelock.Client(desk.config)
+    client.cordon("warm-up")
+    time.sleep(1)  # So the leader knows that these are saved.
+    leader = site.replicas[json.loads(desk.must("status", "--json"))["leader"]]
+    others = [machine for machine in site.replicas if machine is not leader]
+    for machine in others:
+        machine.process.send_signal(signal.SIGSTOP)
+    for call in (lambda: client.uncordon("printer"), lambda: client.cordon(reason)):
+        threading.Thread(target=call, daemon=True).start()
+    within(3, lambda: subprocess.run(["grep", "-rqa", reason, leader.data]).returncode == 0)
+    for machine in others + site.sequencers:
+        machine.lose_power()
+        machine.lose_disk()
+        machine.start()
+    site.accept_loss()
+    desk.must("confirm-principal", "ops")
+    shown = desk.must("get", "printer", "--json")
+    verdict('"cordon' in shown, shown)
+
+
+def shared_key_folder() -> None:
+    """Replicas with their own configurations and one key make their disks at the same time."""
+    failed = 0
+    for _ in range(10):
+        home = Machine()
+        home.must("init", "--first")
+        keys, machines = Machine().copy_from(home), [Machine() for _ in range(4)]
+        for machine in machines:
+            machine.config.write_text(home.config.read_text().replace('"cluster.key"', f'"{keys.folder}/cluster.key"'))
+        runs = [machine.spawn("init", "--replica", index + 1) for index, machine in enumerate(machines)]
+        failed += sum(run.wait() != 0 for run in runs)
+        shell(f"rm -r {' '.join(str(machine.folder) for machine in [home, *machines])}")
+    verdict(failed == 0, f"{failed} of 40 failed")
+
+
 def kept_limit() -> None:
     """The file has a limit's old default, and `set-limit` has given it the new one."""
     home = Machine()
@@ -364,6 +408,7 @@ def stopped_backup() -> None:
  "start-over-at-the-desk": start_over_at_the_desk, "record-during-the-wait": record_during_the_wait,
  "start-over-at-a-replica": lambda: start_over_at_a_replica(False), "stale-record": lambda: start_over_at_a_replica(True),
  "edited-for-the-backup": edited_for_the_backup, "lost-raise": lost_raise,
+ "deposed-leader": deposed_leader, "shared-key-folder": shared_key_folder,
  "last-writes": last_writes, "last-writes-elsewhere": last_writes_elsewhere,
  "kept-limit": kept_limit, "stopped-backup": stopped_backup,
  "many-closed-ports": many_closed_ports, "long-names": long_names, "removed-disk": removed_disk,

@@ -331,7 +331,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [records-that-were-stray-or-unread](records-that-were-stray-or-unread.md): a refused raise left a record of the longest TTL, and `init` read none.
 - [a-replaced-machine-that-stopped-elections](a-replaced-machine-that-stopped-elections.md): its pre-vote passed for its successor's.
 - [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` dropped the end of the log; a fix that was undone, and one that takes only restrictions.
-- [a-grace-for-a-key-that-nobody-had](a-grace-for-a-key-that-nobody-had.md): after a restore, the second rotation was refused.
+- [a-grace-for-a-key-that-nobody-had](a-grace-for-a-key-that-nobody-had.md): after a restore, the second rotation is refused; a fix that was undone.
 - [overwritten-bytes](overwritten-bytes.md): a running replica did not notice damage to its files; the scrub, and its cost.
 - [a-restore-believed-the-backups-file](a-restore-believed-the-backups-file.md): a restored cluster allowed leases that no record knew.
 - [starting-over-on-a-replicas-machine](starting-over-on-a-replicas-machine.md): `init` asked for no word where only a disk had been made.

@@ -167,7 +167,7 @@ A fifth reviewer, who wrote none of these, read them at 3ffc7a6 and did not run 
 
 ## Put back after that reading
 
-These undo some of the rows above that say "weaker". Their author wrote this table, and it has no second reader's verdict yet.
+These undo some of the rows above that say "weaker". Their author wrote this table, and [the next section](#the-changes-after-4ef3729d-and-the-rest-since-3615f92) has a reader's verdicts.
 
 | test | now | result |
 |---|---|---|
@@ -187,3 +187,51 @@ These undo some of the rows above that say "weaker". Their author wrote this tab
 Two rows above had been mended already. `standby_*` give `wait-healthy` 4 s, and `passesOnInTime` allows 4 s at most.
 
 **Still more lenient than P8a:** the sweep's small fleets have only the old ceilings, and the bench has a slack of 1 s and [a count that fails no run](bugs/checks-excused-late-handovers.md).
+
+## The changes after 4ef3729d, and the rest since 3615f92
+
+An independent reader, who wrote none of these, read every hunk that takes a line from a test or a checker since 3615f92, at b27888aa. No test file was deleted.
+The numbers are from that reader's runs of the simulator. Everything else was only read.
+
+### From 3b772c74 on
+
+| change | verdict | is it justified, and does it hide a defect? |
+|---|---|---|
+| `NeededDisk.ADeadDonorsSnapshotThatIsOnlyJustWritten…` waits for the fetch before the donor dies | **weaker** in timing | The timing was changed after seed 3 failed. The delay is real, and is not hidden: `…IsBegunOnlyOnceItIsNeeded…` is expected to fail for that cause. But its donor dies at once, so the story that failed is no longer run. |
+| `Disks.BytesThatAreOverwritten…` must pass, and waits for the scrub before the restart | stricter in checks, **weaker** in timing | It restarted after 2 s, and now allows each replica 60 s. A restart before the scrub still loses writes. The known issue says so, but its test shows only a damaged header. |
+| `Successors.WhatKeepsATicketIsUrgent` and its twin in Go are removed | stricter in cases, **weaker** in one | They pinned a mechanism that cost other holders their leases. Four stories now check that the rival stays out. The fifth, with two adoptions over a tiny rate, is expected to fail, and is a known issue. |
+| `crowd_beside_a_holder.py`: `adoptions` must hold, but runs only in `make promises`, like the other three since cfc9a39f | **weaker** in CI | **It could hide one.** Those three left CI after 4 of 40 runs had lapses on a loaded machine, which nobody traced. CI has only the unit tests, such as `…OverARateAdoptersNeverRank…`. |
+| `AcceptLoss.IsRefusedBesideASpare…` names the killed spare as destroyed | as strict, for a new rule | The refusal is checked as before. The old last line asserted the bug, and `silent_spare.py` now wants a refusal until the spare is named. |
+| the mutant `silence-counts-as-destroyed` | as strict | It still lets an unnamed silent server pass, and names the same test. No mutant does that for a spare. |
+| `operators.room` runs under no sanitizer, and measures with GNU `time` | stricter in its measure, **weaker** in builds | Only one of its tests measures memory, but all have left the sanitized build. |
+| `test_hangs.py` closes the client at two lines, and not seven | as strict | The thread's wait now has two lines up to its nap. If it made another wait, the test would hang. |
+| `RateOfOneHolder.ItsOwnLongWrites…` is three tests | stricter | The check of the set-up that went is also in `Keeper`. |
+| `test_a_holder_ends_when_its_reader_is_killed` is expected to fail | honest | It passed at 3615f92, so it records a regression, which the known issue describes. It waits 5 s for 30, and a failed set-up would count as its failure. The waiter's test has the same set-up, and must pass. |
+| the `.shipped` runs | stricter | They are additional. In 16 of them a chance failover turns any failure into a skip, and in none does a failover fail the test. |
+| audit: `faultsBoundTheDelay`; Go's crowd that never asks | stricter | Both fail if their bug does not show. Both depend on real time, and the audit has no second try. |
+| the six slow seeds, the dead donor's two calls, the loss of a large call, the overload model, the two stories of gangs | stricter | Each expected failure checks its set-up, or has a twin that must pass. |
+| `outdated_files.py moved-proxy` waits until the removed proxy is unheard; `recoveries.py last-writes-elsewhere` repeats its set-up | as strict | Both are expected to fail, and only their set-ups changed. `last-writes` must now hold. |
+| `OldBackup.*` | unchanged | A fix was undone in 73c32f02, together with its tests. |
+
+### From 3615f92 on
+
+| change | verdict | is it justified, and does it hide a defect? |
+|---|---|---|
+| `mixed_logs_test.cc` | as strict | The dice moved to `dice.h` unchanged. The counts of tags are still 9, 12 and 5 for 0.2.0. |
+| `tests/released/build`, `golden/record`, `stored_cluster.py`, `disk_test.cc` | stricter | 0.2.0 has the same commit, flags and checks, and 0.3.0 is added. The `static_assert` on the reasons moved to `version_2`. |
+| `gangs_test.cc` | as strict, for a new rule | The fixture moved unchanged. Overlapping gangs are granted in the order of their first steps, and `GangsAtVersion2.*` keeps the old order with the same seed. |
+| `Version2Story` follows the latest version | **weaker** for version 2 | Despite its name it now runs at version 3. Version 2 keeps the golden logs of 0.3.0, a sweep of its own and a few stories. |
+| `gateways.h` runs the manual's HAProxy, with TLS | stricter in cases | The timeouts are the same. A dead gateway is marked down within 1.25 s, and not 1 s, and its sessions are then closed, so no test has a balancer that leaves them open. |
+| `OutageWithManySessions.LargeStampsAreLost` no longer bounds lease time | was **weaker**; now as strict, for a new rule | The old check fails: 39.7 of 40 s count. That is right only if the holder is served, but the test let its beliefs lapse. **It now allows no lapse,** and 40 fresh runs had none. |
+| `…LargeResultsAreLost` likewise | **weaker** | 32 of 40 s count. With near sites a belief lapses in the test's own run, which the test allows, as it did. No lease is lost, and 40 fresh runs had no lapse. |
+| five more stories of lost stamps or results, and `SteadyLoss` | as strict, for a new rule | They keep the 100 ms, and lose the renewals themselves. A lost large call alone is no outage now. |
+| `Grace.StandsStillInAnOutage`, `LeaseTime.WithholdsAllTheTimeOfService…` | as strict, for a new rule | The old ones asserted the opposite of N75. The grace is still pinned to a second. |
+| simulator: `settled`, results for old clients, a member's deadline | **weaker**, slightly | A refusal of too long a wait may count as `NotExecuted`, and `on_reply` allows that at every version. Both say that nothing was done. The other two comparisons are still exact. |
+| upgrades: a released `handover` or `failover` is repeated if it met an election | **weaker**, slightly | Justified, since a release cannot be mended. It takes two exact refusals, and today's command gets no second try. |
+| `Planted.*` run with the machine to themselves | **weaker** in load | Their checks are the same. They test the bench, which misses a late expiry while answers are slow. |
+| `Successor.TheCredentialThatMarks…BeforeFinalize` is removed | as strict | The frontend now refuses that key. `beside_release_0_2.py suspended-key` must hold, and `old-frontends` is expected to fail. |
+| `histories_test.cc`, `lifecycle_test.cc`, `differing_files_test.cc`, `reconfiguration_test.cc`, `who_test.cc` | as strict, or stricter | They follow new refusals and version 3. A founder must wait after a minute, and not a day. |
+| `health_test.cc` asks `answer_anybody`, and not the site | as strict | `access_test.py` asks for the same paths over HTTP. |
+| `holders_test.py`: a reader closes before the interrupt | stricter | It wants exit 0, and can no longer be skipped. |
+| `known.py`, `promises/run`, `judge`, `two_lost_beside_an_old_release.py`, `second_set_test.cc`, `streams_test.cc`, `client_test.cc`, `posix_disk_test.cc`, the bench's recorder | stricter | `old_cluster_key` moved to `keys.py` with the same faults and no excuse. |
+| the other mutants, fixtures and lists of tests | as strict | They follow moved code. `late-poll-replaces-a-grant` plants its bug in another place, for the same test. |

@@ -29,8 +29,24 @@ The first run was disturbed. Without it, the scrub seems to add 0.2 ms to p99 an
 **Tests.** `Disks.BytesThatAreOverwritten…` was expected to fail. It now waits for the mending and not for 2 s, and demands that no disk is lost and that the lease is held.
 `Disks.ASnapshotThatIsOverwritten…` and `Disks.FilesThatAreOnlyCopiedOrTouched…` are new.
 
-**What is left.**
+## What an independent test of the scrub found
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A snapshot's header was overwritten, no alarm came, and the restart lost the disk. | The scrub read only the pieces. | It also reads the header and the table of pieces, as a start does. | `Scrub.MendsTheHeaderOfAnyFile`, `Scrub.MendsASnapshotsTableOfPieces` |
+| A segment with a damaged header was replaced, and the restart lost the disk all the same. A spare's header did that too. | The header stayed in the spare file, and a start cannot know that it was not the journal's end. | Each round reads the spares' headers, and zeroes a damaged one. | `Scrub.MendsTheHeadersOfAllFilesAtOnce`; `Disks.AHeaderThatIsOverwritten…`, which was expected to fail |
+| With `resident_log_bytes = 0` and reads that always fail, an idle replica had 155 journal files after 40 s, against a bound of 16 (D32). | Each replacement closed two nearly empty segments, which the log's tail then kept, outside the bound. | A replacement lasts until its segments are spares. | `Scrub.RepeatedDamage…` |
+
+Zeroing a header is safe for the reason that reusing the file is: it is written only if the file is a spare at that moment, and in the lane that frees and reuses it.
+So even a wrong read can do no harm. `Scrub.LeavesADamagedSpareAlone…` and `Scrub.APowerCutAtAnyWrite…` check that.
+Zeroing every replaced file at once was rejected, since a sync for each would hold up the journal.
+
+**Cost.** A round has two more reads of half a second each, and reads a page of each spare. After damage, a replica whose log's tail has left memory scrubs nothing until that tail has moved on and a new segment begins, which can take hours when it is idle.
+
+## What is left
 
 - A replica that stops before the scrub comes round, which can take minutes, is as before. A faster scrub would narrow that. None closes it, since the power can fail just after the overwrite.
-- A damaged header stays in its file, in use or not, and a start cannot know that it was not the journal's end. `Disks.AHeaderThatIsOverwritten…` is expected to fail.
-  A fix exists: check every file's header, and blank the damaged ones once the header that frees them is durable. It was not built, since a mistake in that order would itself destroy a journal.
+- Damage that is found while the group cannot save anything is not mended, even at a clean stop. `Disks.BytesThatAreOverwrittenDuringAnOutage…` is expected to fail.
+  The new snapshot must cover a slot after the log's end, and the journal begins its two new segments only when it has something to write.
+  A fix would take a snapshot of the saved state, which a leader does not have at hand, even at the last snapshot's slot. It would also copy the unsaved entries to a new segment. That was not tried, since it changes how the journal is trimmed.
+- A disk whose reads always fail takes a snapshot and logs an error twice a second. Nothing backs off, and `status` does not show it.

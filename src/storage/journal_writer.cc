@@ -192,13 +192,21 @@ void JournalWriter::start_segment() {
       .salt = header.salt, .page = encode_header({owner_, header, version_}), .version = version_};
 }
 
+// The lane puts this write after the header that freed the file, and before any reuse.
+void JournalWriter::blank_spare(const std::string& file) {
+  if (std::ranges::count(spares(), file) == 0) return;
+  disk_.submit(Lane::kJournal, {file, 0, Bytes(kPage, '\0'), Sync::kThisWrite});
+}
+
 void JournalWriter::replace_files() {
   replaced_ = end_.segments.back().number;
   replaced_by_ = last_.next();
 }
 
+// Retired segments count, or each replacement would add two files that space() leaves out.
 bool JournalWriter::is_replacing_files() const {
-  return awaited_snapshot() || end_.segments.front().number <= replaced_;
+  const Segment& oldest = retired_.empty() ? end_.segments.front() : retired_.front();
+  return awaited_snapshot() || oldest.number <= replaced_;
 }
 
 std::optional<Slot> JournalWriter::awaited_snapshot() const {

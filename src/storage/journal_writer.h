@@ -36,6 +36,9 @@ class JournalWriter final : public nopaxos::Journal {
   void raise_version(nopaxos::ClusterVersion version) { version_ = std::max(version_, version); }
 
   [[nodiscard]] const std::deque<Segment>& segments() const { return end_.segments; }
+  [[nodiscard]] const std::deque<std::string>& spares() const { return pool_.spares(); }
+  // Zeroes the file's header, unless the file is no longer a spare.
+  void blank_spare(const std::string& file);
   // Drops every present segment as soon as a new snapshot allows.
   void replace_files();
   [[nodiscard]] bool is_replacing_files() const;

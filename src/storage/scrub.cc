@@ -24,10 +24,24 @@ bool is_whole(Disk& disk, const Segment& segment) {
   return rest.empty();
 }
 
+// A read that fails shows nothing, and a file of another format is not ours to change.
+bool has_damaged_header(Disk& disk, const std::string& file) try {
+  const Bytes bytes = disk.read(file, 0, kHeaderBytes).value_or(Bytes());
+  return bytes.find_first_not_of('\0') != Bytes::npos && !decode_header(bytes, disk.name());
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 bool Scrub::advance(Instant now) {
   if (now < due_ || !journal_.ready()) return false;
+  if (damaged_spare_.valid()) {
+    if (damaged_spare_.wait_for(0s) != std::future_status::ready) return false;
+    due_ = now + std::max(pause_, kLeastPause);
+    mend_spare();
+    return false;
+  }
   if (!is_whole_.valid()) {
     if (!journal_.is_replacing_files()) pause_ = kPausePerByte * begin_next_read();
     return false;
@@ -50,22 +64,44 @@ bool Scrub::advance(Instant now) {
 
 std::uint64_t Scrub::begin_next_read() {
   const std::shared_ptr snapshot = std::static_pointer_cast<SnapshotFile>(snapshots_.latest());
-  if (snapshot && block_ < snapshot->blocks()) {
+  if (snapshot && snapshot_reads_ <= snapshot->blocks()) {
     snapshot_ = snapshot;
-    is_whole_ = snapshot->verify_later(block_++);
+    is_whole_ = snapshot_reads_ == 0 ? snapshot->verify_header_later()
+                                     : snapshot->verify_later(snapshot_reads_ - 1);
+    ++snapshot_reads_;
     return std::min(snapshot->size(), snapshot->block_bytes());
   }
   const auto& segments = journal_.segments();
   const auto next = std::ranges::upper_bound(segments, segment_, {}, &Segment::number);
-  if (next == segments.end()) {
-    block_ = 0;
-    segment_ = {};
-    return begin_next_read();
-  }
+  if (next == segments.end()) return begin_reading_spares();
   segment_ = next->number;
   is_whole_ =
       disk_.read_later([&disk = disk_, segment = *next] { return is_whole(disk, segment); });
   return next->size;
+}
+
+// A restart cannot know that a file with a damaged header was a spare, and not the journal's end.
+std::uint64_t Scrub::begin_reading_spares() {
+  std::vector<std::string> files = snapshots_.spares();
+  files.insert(files.end(), journal_.spares().begin(), journal_.spares().end());
+  damaged_spare_ = disk_.read_later([&disk = disk_, files]() -> std::optional<std::string> {
+    for (const std::string& file : files) {
+      if (has_damaged_header(disk, file)) return file;
+    }
+    return std::nullopt;
+  });
+  return files.size() * kPage;
+}
+
+// The round ends once no spare is damaged.
+void Scrub::mend_spare() {
+  if (const std::optional<std::string> file = damaged_spare_.get()) {
+    journal_.blank_spare(*file);
+    snapshots_.blank_spare(*file);
+  } else {
+    snapshot_reads_ = 0;
+    segment_ = {};
+  }
 }
 
 }  // namespace tidelock::storage

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <future>
+#include <optional>
+#include <string>
 
 #include "base/time.h"
 #include "storage/journal_writer.h"
@@ -9,7 +11,7 @@
 namespace tidelock::storage {
 
 // Slowly reads back all that a restart would need. The state in memory is sound, so damage stops
-// nothing: the journal is told to replace its files.
+// nothing: the journal is told to replace its files, and a spare file's header is zeroed.
 class Scrub {
  public:
   Scrub(Disk& disk, JournalWriter& journal, SnapshotFiles& snapshots)
@@ -19,6 +21,8 @@ class Scrub {
 
  private:
   [[nodiscard]] std::uint64_t begin_next_read();  // Returns its size.
+  [[nodiscard]] std::uint64_t begin_reading_spares();
+  void mend_spare();
 
   Disk& disk_;
   JournalWriter& journal_;
@@ -26,8 +30,10 @@ class Scrub {
   Instant due_;
   Duration pause_{};  // After the present read.
   std::future<bool> is_whole_;
-  std::uint64_t block_ = 0;  // The next of the latest snapshot. The segments follow its last.
-  SegmentNumber segment_;    // The last that was read in this round.
+  std::future<std::optional<std::string>> damaged_spare_;
+  // A round reads the latest snapshot's header and blocks, the segments, and the spares' headers.
+  std::uint64_t snapshot_reads_ = 0;             // In this round.
+  SegmentNumber segment_;                        // The last that was read in this round.
   std::shared_ptr<nopaxos::Snapshot> snapshot_;  // Keeps its file from reuse during a read.
 };
 

@@ -23,6 +23,7 @@ class SegmentPool {
   // None of these files becomes spare until release().
   void protect(std::vector<std::string> files) { protected_ = std::move(files); }
   void release();
+  [[nodiscard]] const std::deque<std::string>& spares() const { return spare_; }
   // A spare file; or, rather than wait for one, a new name.
   [[nodiscard]] std::string take();
   // Gives a file its full size at once, waiting for the disk.

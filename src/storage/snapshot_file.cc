@@ -135,6 +135,16 @@ std::future<bool> SnapshotFile::verify_later(std::uint64_t block) {
   });
 }
 
+std::future<bool> SnapshotFile::verify_header_later() {
+  return disk_.read_later([&disk = disk_, map = map_] {
+    const std::optional file =
+        decode_header(disk.read(map->file, 0, kHeaderBytes).value_or(Bytes()), disk.name());
+    const auto* header = file ? std::get_if<SnapshotHeader>(&file->contents) : nullptr;
+    if (header == nullptr || header->number != map->header.number) return false;
+    return header->table_at == 0 || SnapshotFile(disk, {map->file, *header}).read_table();
+  });
+}
+
 std::optional<Bytes> SnapshotFile::read(std::uint64_t offset, std::size_t size) {
   const std::size_t capacity = piece_capacity(map_->header);
   const std::uint64_t length = std::min(size, this->size() - std::min(offset, this->size()));

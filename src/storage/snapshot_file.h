@@ -46,6 +46,7 @@ class SnapshotFile final : public nopaxos::Snapshot {
   [[nodiscard]] const std::string& file() const { return map_->file; }
   [[nodiscard]] bool verify();  // Reads all of it.
   [[nodiscard]] std::future<bool> verify_later(std::uint64_t block);
+  [[nodiscard]] std::future<bool> verify_header_later();  // And the table, if it has one.
   [[nodiscard]] std::uint64_t block_bytes() const;
   [[nodiscard]] std::uint64_t blocks() const;
 

@@ -81,6 +81,21 @@ std::string SnapshotFiles::idle_file() {
   return files_.emplace_back(unused_name(kSnapshotFile, files_));
 }
 
+std::vector<std::string> SnapshotFiles::spares() const {
+  std::vector<std::string> files = files_;
+  if (draft_) std::erase(files, draft_->found.file);
+  for (const auto& each : open_) {
+    if (const auto snapshot = each.lock()) std::erase(files, snapshot->file());
+  }
+  return files;
+}
+
+// The lane puts this write before those of any draft that takes the file.
+void SnapshotFiles::blank_spare(const std::string& file) {
+  if (std::ranges::count(spares(), file) == 0) return;
+  submitted_ = disk_.submit(Lane::kSnapshot, {file, 0, Bytes(kPage, '\0'), Sync::kThisWrite});
+}
+
 std::size_t SnapshotFiles::bytes_per_write() const {
   const std::uint64_t size = std::max(draft_->found.header.size, latest_ ? latest_->size() : 0);
   return Layout::pieces_per_write(scale_for(size)) * piece_capacity(draft_->found.header);

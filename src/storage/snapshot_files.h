@@ -27,6 +27,9 @@ class SnapshotFiles final : public nopaxos::SnapshotStore {
   void number_above(SnapshotNumber number) { number_ = std::max(number_, number); }
   void poll();
   [[nodiscard]] bool is_awaited() const { return awaited_; }
+  [[nodiscard]] std::vector<std::string> spares() const;  // The files that a draft may overwrite.
+  // Zeroes the file's header, unless the file is no longer a spare.
+  void blank_spare(const std::string& file);
 
   [[nodiscard]] std::shared_ptr<nopaxos::Snapshot> latest() override { return latest_; }
   [[nodiscard]] double scale_for(std::uint64_t size) const override {

@@ -254,8 +254,29 @@ TEST_F(Disks, AHeaderThatIsOverwrittenUnderEveryRunningReplicaLosesNoLease) {
         eventually([&] { return fs::exists(config.replicas[replica].data / "journal-004"); }));
     overwrite(replica, "journal-003", 0);
   }
-  std::this_thread::sleep_for(2s);
-  KNOWN_ISSUE(lost_disks_after_a_restart() == 0);
+  for (std::uint8_t replica = 0; replica < 5; ++replica) {
+    ASSERT_TRUE(eventually(
+        [&] { return std::ifstream(config.replicas[replica].data / "journal-003").get() == 0; }));
+  }
+  EXPECT_EQ(lost_disks_after_a_restart(), 0);
+  EXPECT_TRUE(printer_is_held());
+}
+
+// The snapshot that would mend the journal waits until a further slot is saved.
+TEST_F(Disks, BytesThatAreOverwrittenDuringAnOutageAreMended) {
+  start();
+  hold_printer();
+  write_several_segments();
+  std::this_thread::sleep_for(2s);  // The latest pages are read back.
+  await_saved_on(5);
+  for (const std::uint8_t replica : {1, 2, 3, 4}) cluster->kill(replica_member(replica));
+  damage_printers_entry(0);
+  std::this_thread::sleep_for(4s);
+  cluster->kill(replica_member(0));
+  cluster->start(replica_member(0));
+  const ClusterStatus after =
+      cluster->await([](const ClusterStatus& status) { return status.replicas[0].has_value(); });
+  KNOWN_ISSUE(after.replicas[0]->status.standing.trust != nopaxos::Trust::kLost);
 }
 
 // The copies even find their originals' markers, which they must neither use nor spoil.

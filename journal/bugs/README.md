@@ -390,6 +390,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [tests-left-the-shipped-timeout](tests-left-the-shipped-timeout.md): tests of real processes ran only with a failure timeout of 1 s.
 - [a-full-network-stays-full](a-full-network-stays-full.md): after a burst, the clients' copies keep a network's queue full (open).
 - [two-false-alarms-of-the-simulator](two-false-alarms-of-the-simulator.md): two checks were stricter than their promises.
+- [a-sweep-of-fresh-seeds](a-sweep-of-fresh-seeds.md): no wrong answer, and a leader that is stuck in a rebuild.
 - [tests-for-open-bugs](tests-for-open-bugs.md): tests for open bugs that had none, and fixes that were undone to see their tests fail.
 - [review-of-keys](review-of-keys.md): each procedure for a stolen key, followed by a reader who did not write it.
 - [review-of-libraries](review-of-libraries.md): a second reading of the libraries' fixes, and of the tests that they changed.

@@ -120,18 +120,31 @@ func TestALeaseStaysSafeBesideACrowdThatAsksAboutIt(t *testing.T) {
 	}
 }
 
-// A known issue, expected to fail: see journal/bugs/busy-go.md.
-func TestALeaseStaysSafeBesideACrowdThatNeverAsks(t *testing.T) {
+func lapsesBesideACrowd(t *testing.T, step func()) bool {
 	lease := must(connect(t, patient(t)).TryAcquire(ctx, t.Name(), Options{TTL: 3 * time.Second}))
 	var lapsed atomic.Bool
 	// Most runs end within 5 s. The rest is for the few in which the first renewals get through.
 	crowd(Now().Add(2*time.Minute), func() bool {
-		if lease.SafeUntil() <= Now() {
+		if step(); lease.SafeUntil() <= Now() {
 			lapsed.Store(true)
 		}
 		return !lapsed.Load()
 	})
-	if !lapsed.Load() {
+	return lapsed.Load()
+}
+
+// A known issue, expected to fail: see journal/bugs/busy-go.md.
+func TestALeaseStaysSafeBesideACrowdThatAsksAboutAnother(t *testing.T) {
+	other := must(connect(t, patient(t)).TryAcquire(ctx, t.Name()+"other", Options{TTL: 10 * time.Minute}))
+	if !lapsesBesideACrowd(t, func() { other.Safe() }) {
+		t.Fatal("this known issue is gone: expect the lease to stay safe from now on")
+	}
+	t.Skip("failed as expected: the renewals starved")
+}
+
+// A known issue, expected to fail: see journal/bugs/busy-go.md.
+func TestALeaseStaysSafeBesideACrowdThatNeverAsks(t *testing.T) {
+	if !lapsesBesideACrowd(t, func() {}) {
 		t.Fatal("this known issue is gone: expect the lease to stay safe from now on")
 	}
 	t.Skip("failed as expected: the renewals starved")

@@ -25,7 +25,6 @@ type seat struct {
 	group  *group // Nil once it has left. Then nothing is sent for it.
 	number uint8
 	due    Instant
-	late   timer // In lateRenewals, if it is a lease.
 	plain  *task // The renewal that it has out, if it is a lease and alone.
 	fresh  bool  // No request has been sent for it.
 	named  bool  // The keep-alive that is out names it.
@@ -54,7 +53,6 @@ func (s *seat) fallDueAt(due Instant) {
 
 func (s *seat) leave() {
 	if s.group != nil {
-		lateRenewals.set(&s.late, never)
 		s.group.leave(s)
 	}
 }
@@ -374,7 +372,7 @@ func (g *group) stop() {
 	g.giveUpCall()
 	for _, s := range g.seats {
 		if s != nil {
-			s.leave()
+			g.leave(s)
 		}
 	}
 	g.setTimer()

@@ -37,7 +37,8 @@ type Lease struct {
 	ttl    time.Duration
 	upkeep *upkeep // Nil if its renewal is manual.
 
-	renewing atomic.Bool // A call of Renew is under way, and will fall due.
+	renewing atomic.Bool  // A call of Renew is under way, and will fall due.
+	askedAt  atomic.Int64 // An Instant, for yieldToRenewal.
 
 	// Only the holder of mu writes these three. A lease that is Held is read without mu, so that a
 	// preempted reader holds up no renewal.
@@ -147,15 +148,18 @@ func (l *Lease) doubtAt() Instant { return l.SafeUntil().Add(-l.ttl / 4) }
 
 // Safe is true before SafeUntil.
 func (l *Lease) Safe() bool {
-	now := lateRenewals.yield()
-	return l.SafeUntil() > now
+	l.yieldToRenewal()
+	return l.SafeUntil() > Now()
 }
 
 // Standing says how the lease stands at this moment.
-func (l *Lease) Standing() Standing { return l.standing(lateRenewals.yield()) }
+func (l *Lease) Standing() Standing {
+	l.yieldToRenewal()
+	return l.standing()
+}
 
-func (l *Lease) standing(now Instant) Standing {
-	if l.isHeld(now) {
+func (l *Lease) standing() Standing {
+	if l.isHeld(Now()) {
 		return Held
 	}
 	l.mu.Lock()

@@ -35,7 +35,7 @@ func (s *spell) Done() <-chan struct{} { s.lease.Standing(); return s.Context.Do
 func (s *spell) Err() error            { s.lease.Standing(); return s.Context.Err() }
 
 // Value is what context.Cause asks.
-func (s *spell) Value(key any) any { s.lease.standing(Now()); return s.Context.Value(key) }
+func (s *spell) Value(key any) any { s.lease.standing(); return s.Context.Value(key) }
 
 // A sentry ends a client's spells at their doubts, for those who wait on them or have derived contexts
 // from them. It finds and cancels a spell without any mutex, whose holder may be in a long run queue.

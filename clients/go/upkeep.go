@@ -28,11 +28,8 @@ func (u *upkeep) plan() {
 		if holders := u.lease.client.session.holders; holders[u.handle.Token] == u { // It may have been adopted here.
 			delete(holders, u.handle.Token)
 		}
-	} else if u.group != nil {
-		lateRenewals.set(&u.late, u.lease.SafeUntil().Add(-u.ttl*5/8))
-		if u.plain == nil {
-			u.fallDueAt(most(renewalTime(u.phase(), u.lease.SafeUntil(), u.ttl), u.notBefore))
-		}
+	} else if u.group != nil && u.plain == nil {
+		u.fallDueAt(most(renewalTime(u.phase(), u.lease.SafeUntil(), u.ttl), u.notBefore))
 	}
 }
 

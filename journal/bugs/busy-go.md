@@ -48,13 +48,14 @@ A process of its own for renewals, as [in Python](busy-python.md), was not tried
 **Fix, in part.** Only the goroutines that compute can shorten the queue. While a renewal is late, `Safe`, `Standing` and the lease's context call `runtime.Gosched` every 100 µs.
 A turn of 300 goroutines then takes about 30 ms, and not 3 to 6 s. A caller that comes over 2 ms after the last one does not yield, since it may be a watchdog that a timer has woken.
 
-At first (e12f6792) that went by the lease that was asked about. An independent test of the clients gave each of 300 goroutines its own lease, and 188 lapsed: the first question of each turn never yielded.
-A short lease also lapsed beside a crowd that asked about a long one. The run queue is the process's, so one heap now has the time at which each automatic renewal of any client becomes late, and one word the time of the last question.
-The same script then lost no lease, of 300 on one core or of 900 on three.
+That goes by the lease that is asked about. An independent test of the clients gave each of 300 goroutines its own lease, and 188 lapsed: the first question of each turn never yields.
+A short lease also lapsed beside a crowd that asked about a long one.
 
-**Cost.** Each renewal updates that heap, under a mutex of the process. `Safe` reads the clock once, and one atomic word more than before. In an outage, callers yield until every lease is renewed or has ended.
-Manual renewals make nobody yield.
+**A fix that was undone.** In b8a283fd, one heap had the time at which each automatic renewal of the process became late, and one word the time of the last question. The same script then lost no lease.
+But another independent test had one goroutine ask each lease's context in turn, and stop its job, beside three or four computing goroutines for each core. That supervisor now yielded every 100 µs, and waited a whole run queue each time.
+After a cut, it stopped 824 of 1,000 jobs up to 2.1 s after `SafeUntil`, and with 10,000 leases up to 17.6 s after. Without the change, none was late. A lapsed lease is the lesser bug.
+A supervisor and a crowd ask the same questions at the same pace, and Go does not say which goroutine asks.
 
-**What remains.** Goroutines that never ask, or that ask more than 2 ms apart, still starve renewals. Only a thread outside Go's scheduler can help them, which takes cgo or a second process.
+**What remains.** Goroutines that never ask, that ask more than 2 ms apart, or that ask about different leases, still starve renewals. Only a thread outside Go's scheduler can help them, which takes cgo or a second process.
 
-**Tests.** `TestALeaseStaysSafeBesideACrowdThatAsksAboutIt`, `TestALeaseStaysSafeBesideACrowdThatAsksAboutOthers` and `TestALeaseThatIsNoLongerRenewedMakesNobodyYield`. `TestALeaseStaysSafeBesideACrowdThatNeverAsks` is expected to fail.
+**Tests.** `TestALeaseStaysSafeBesideACrowdThatAsksAboutIt`. `TestALeaseStaysSafeBesideACrowdThatNeverAsks` and `…AsksAboutAnother` are expected to fail.

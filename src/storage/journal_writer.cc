@@ -195,7 +195,7 @@ void JournalWriter::start_segment() {
 // The lane puts this write after the header that freed the file, and before any reuse.
 void JournalWriter::blank_spare(const std::string& file) {
   if (std::ranges::count(spares(), file) == 0) return;
-  disk_.submit(Lane::kJournal, {file, 0, Bytes(kPage, '\0'), Sync::kThisWrite});
+  disk_.submit(Lane::kJournal, {file, 0, Bytes(kHeaderBytes, '\0'), Sync::kThisWrite});
 }
 
 void JournalWriter::replace_files() {

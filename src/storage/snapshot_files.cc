@@ -93,7 +93,8 @@ std::vector<std::string> SnapshotFiles::spares() const {
 // The lane puts this write before those of any draft that takes the file.
 void SnapshotFiles::blank_spare(const std::string& file) {
   if (std::ranges::count(spares(), file) == 0) return;
-  submitted_ = disk_.submit(Lane::kSnapshot, {file, 0, Bytes(kPage, '\0'), Sync::kThisWrite});
+  submitted_ =
+      disk_.submit(Lane::kSnapshot, {file, 0, Bytes(kHeaderBytes, '\0'), Sync::kThisWrite});
 }
 
 std::size_t SnapshotFiles::bytes_per_write() const {

@@ -331,7 +331,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [records-that-were-stray-or-unread](records-that-were-stray-or-unread.md): a refused raise left a record of the longest TTL, and `init` read none.
 - [a-replaced-machine-that-stopped-elections](a-replaced-machine-that-stopped-elections.md): its pre-vote passed for its successor's.
 - [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` dropped the end of the log; a fix that was undone, and one that takes only restrictions.
-- [a-grace-for-a-key-that-nobody-had](a-grace-for-a-key-that-nobody-had.md): after a restore, the second rotation was refused.
+- [a-grace-for-a-key-that-nobody-had](a-grace-for-a-key-that-nobody-had.md): after a restore, the second rotation is refused; a fix that was undone.
 - [overwritten-bytes](overwritten-bytes.md): a running replica did not notice damage to its files; the scrub, and its cost.
 - [a-restore-believed-the-backups-file](a-restore-believed-the-backups-file.md): a restored cluster allowed leases that no record knew.
 - [starting-over-on-a-replicas-machine](starting-over-on-a-replicas-machine.md): `init` asked for no word where only a disk had been made.
@@ -390,6 +390,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [tests-left-the-shipped-timeout](tests-left-the-shipped-timeout.md): tests of real processes ran only with a failure timeout of 1 s.
 - [a-full-network-stays-full](a-full-network-stays-full.md): after a burst, the clients' copies keep a network's queue full (open).
 - [two-false-alarms-of-the-simulator](two-false-alarms-of-the-simulator.md): two checks were stricter than their promises.
+- [tests-for-open-bugs](tests-for-open-bugs.md): tests for open bugs that had none, and fixes that were undone to see their tests fail.
 - [review-of-keys](review-of-keys.md): each procedure for a stolen key, followed by a reader who did not write it.
 - [review-of-libraries](review-of-libraries.md): a second reading of the libraries' fixes, and of the tests that they changed.
 - [review-of-detector](review-of-detector.md): the same for the failure detector, against deb9149 in the simulator.

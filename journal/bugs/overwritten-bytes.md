@@ -35,13 +35,14 @@ The first run was disturbed. Without it, the scrub seems to add 0.2 ms to p99 an
 |---|---|---|---|
 | A snapshot's header was overwritten, no alarm came, and the restart lost the disk. | The scrub read only the pieces. | It also reads the header and the table of pieces, as a start does. | `Scrub.MendsTheHeaderOfAnyFile`, `Scrub.MendsASnapshotsTableOfPieces` |
 | A segment with a damaged header was replaced, and the restart lost the disk all the same. A spare's header did that too. | The header stayed in the spare file, and a start cannot know that it was not the journal's end. | Each round reads the spares' headers, and zeroes a damaged one. | `Scrub.MendsTheHeadersOfAllFilesAtOnce`; `Disks.AHeaderThatIsOverwritten…`, which was expected to fail |
-| With `resident_log_bytes = 0` and reads that always fail, an idle replica had 155 journal files after 40 s, against a bound of 16 (D32). | Each replacement closed two nearly empty segments, which the log's tail then kept, outside the bound. | A replacement lasts until its segments are spares. | `Scrub.RepeatedDamage…` |
+| With `resident_log_bytes = 0` and reads that always fail, an idle replica had 155 journal files after 40 s, against a bound of 16 (D32). | Each replacement closed two nearly empty segments, which the log's tail then kept, outside the bound. | The scrub pauses while such segments exceed half the bound. | `Scrub.RepeatedDamage…` |
+| With little of the log in memory, a second damage raised no alarm in 55 s. | The first fix of the row above, in 3974bdd2, paused the scrub for even one such segment. | The same. | The same |
 
 Zeroing a header is safe for the reason that reusing the file is: it is written only if the file is a spare at that moment, and in the lane that frees and reuses it.
 So even a wrong read can do no harm. `Scrub.LeavesADamagedSpareAlone…` and `Scrub.APowerCutAtAnyWrite…` check that.
 Zeroing every replaced file at once was rejected, since a sync for each would hold up the journal.
 
-**Cost.** A round has two more reads of half a second each, and reads a page of each spare. After damage, a replica whose log's tail has left memory scrubs nothing until that tail has moved on and a new segment begins, which can take hours when it is idle.
+**Cost.** A round has two more reads of half a second each, and reads a page of each spare. A pause lasts until the log's tail has moved on, which can take hours on an idle replica.
 
 ## What is left
 
@@ -49,4 +50,6 @@ Zeroing every replaced file at once was rejected, since a sync for each would ho
 - Damage that is found while the group cannot save anything is not mended, even at a clean stop. `Disks.BytesThatAreOverwrittenDuringAnOutage…` is expected to fail.
   The new snapshot must cover a slot after the log's end, and the journal begins its two new segments only when it has something to write.
   A fix would take a snapshot of the saved state, which a leader does not have at hand, even at the last snapshot's slot. It would also copy the unsaved entries to a new segment. That was not tried, since it changes how the journal is trimmed.
+- A dropped segment keeps a damaged header while the log's tail is read from it. `Scrub.MendsTheHeaderOfASegment…` is expected to fail.
+  Zeroing the page would destroy entries that the replica may read back. A fix would have a replacement trim the log's tail, and free such segments without waiting for a new one. That was not tried.
 - A disk whose reads always fail takes a snapshot and logs an error twice a second. Nothing backs off, and `status` does not show it.

@@ -203,9 +203,11 @@ void JournalWriter::replace_files() {
   replaced_by_ = last_.next();
 }
 
-// Retired segments count, or each replacement would add two files that space() leaves out.
+// Each replacement can retire two more segments, which space() leaves out. Once there are many, a
+// replacement lasts until they are spares.
 bool JournalWriter::is_replacing_files() const {
-  const Segment& oldest = retired_.empty() ? end_.segments.front() : retired_.front();
+  const bool many = retired_.size() * layout_.segment_bytes > layout_.journal_bound(scale_) / 2;
+  const Segment& oldest = many ? retired_.front() : end_.segments.front();
   return awaited_snapshot() || oldest.number <= replaced_;
 }
 

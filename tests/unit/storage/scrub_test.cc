@@ -1,4 +1,5 @@
 #include "protocol/batch.h"
+#include "support/known_issue.h"
 #include "unit/storage/machine.h"
 
 namespace tidelock::storage {
@@ -134,15 +135,26 @@ TEST(Scrub, APowerCutAtAnyWriteLosesNothingWhileSparesAreMended) {
 }
 
 TEST(Scrub, RepeatedDamageDoesNotPileUpSegmentsThatTheLogStillNeeds) {
-  Scrubbing machine;
+  Layout layout = kTiny;
+  layout.max_segments = 16;
+  Scrubbing machine(1, layout);
   machine.storage->archive().retain(machine.last, {UINT64_MAX});
   const std::size_t before = machine.disk.files().size();
   for (int i = 0; i < 20; ++i) {
     machine.overwrite(machine.latest_snapshot().file, kPage);
     machine.run(40);
   }
-  EXPECT_GT(machine.alarms, 0);
-  EXPECT_LE(machine.disk.files().size(), before + 2 * kTiny.usual_segments);
+  EXPECT_GT(machine.alarms, 2);
+  EXPECT_LE(machine.disk.files().size(), before + layout.max_segments);
+}
+
+TEST(Scrub, MendsTheHeaderOfASegmentThatTheLogStillNeeds) {
+  Scrubbing machine;
+  machine.storage->archive().retain({machine.last.value - 1}, {UINT64_MAX});
+  machine.overwrite(machine.segments().back(), 40);
+  machine.run(100);
+  ASSERT_EQ(machine.alarms, 1);
+  KNOWN_ISSUE(machine.restart() == Trust::kVerified);
 }
 
 }  // namespace

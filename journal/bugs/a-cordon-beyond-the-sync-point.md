@@ -31,16 +31,25 @@ Our objection was B8, but the guarantees give that up at an accepted loss. The o
 So the two situations do look the same, but they do not need opposite answers. A needless cordon is lifted during the wait, and a missing one lets a job onto a bad machine.
 
 **Fix.** The source reads its log beyond what it has executed, and the first snapshot takes over each cordon and each `revoke-principal`. It leaves out those that its state would refuse:
-for a dead key, a missing right, a condition whose token no longer holds, or a principal that was added again. Neither failure of f5d51c76 returns. No `uncordon` is taken, and the source still has the highest sync point.
-Among equals it is now one of the newest release, with the longest log. After `halt_at_slot` nothing is read, since any of those requests may be the one that crashes.
+for a dead key, a missing right, a condition whose token no longer holds, or a principal that was added again. No `uncordon` is taken from that part of the log, and the source still has the highest sync point.
+Among equals it is now one of the newest release, with the longest log. A replica that has reached `halt_at_slot` reads nothing, since any of those requests may be the one that crashes.
 
 **Cost.** A cordon or a revocation that was reported as not executed can take effect at an accepted loss. So can a cordon that was lifted within the same last writes. No format changed: one replica makes that snapshot for all.
 
 **Tests.** `recoveries.py last-writes` in `tests/faults` failed before. `LoggedBeforeALoss.*` check what is taken and what is not.
 
-**What a test of that fix found.** A source that had led, and had not restarted, made the snapshot from state that it had executed beyond its sync point. So an `uncordon` that was reported as not executed still took effect.
-That was an old bug, but the preference for the longest log made such a source likelier. The source now first rebuilds its state at its sync point, unless it has halted, and then reads the rest like any other (`recoveries.py deposed-leader`, which failed before).
-So its last confirmed writes are dropped too, except for restrictions, as they would be after its restart. With a very large state the rebuilding can outlast the order, and the command must then be run again.
+**A leader's unsaved writes, still open.** An independent test of that fix found that a source which had led, and had not restarted, makes the snapshot from state that it executed beyond its sync point.
+So an `uncordon` that was reported as not executed still takes effect there. That is an old bug, but the preference for the longest log makes such a source likelier. `recoveries.py deposed-leader` is expected to fail.
+
+In 5efaf54b that source first rebuilt its state at its sync point, and then read the rest like any other. That mended the case, but another independent test broke it, and it was undone.
+
+- The rebuilding reads the snapshot's file. If that was damaged, the source exited, in 4 of 4 runs, and its memory had been the last sound copy. A whole snapshot interval was lost.
+- It read no tail while `halt_at_slot` was set. With a setting left over from an earlier incident, confirmed cordons were lost in 3 of 5 runs.
+- It dropped a surviving leader's last confirmed writes, except for restrictions.
+
+The last has a twin. The leader has executed an `uncordon`, and has heard nothing since. Either a majority logged it, and it was confirmed, so it must stay (B15).
+Or the others went on without it, and it was reported as not executed, so it must not (B8, O8). No rule is right in both. But that does not forbid erring on the safer side:
+the source could keep its state, and remember the cordons that it lifted beyond its sync point, to impose them again. That was not built.
 
 **What is left** can be fixed, and was not.
 

@@ -1,10 +1,12 @@
 // Rotations of the cluster key, where a proxy has its own copy of the file, as on another machine.
 #include "api/administrator.h"
+#include "config/members.h"
 #include "net/inbox.h"
 #include "net/udp_socket.h"
 #include "processes/proxies.h"
 #include "seal/key_file.h"
 #include "seal/peer_channel.h"
+#include "server/charter.h"
 #include "server/operator_codec.h"
 #include "support/admin_right.h"
 #include "support/known_issue.h"
@@ -119,6 +121,37 @@ TEST_F(Rotation, AForcedRetirementSucceedsOnlyOnceNoServerTakesTheOldKey) {
   EXPECT_THAT(tidelock("retire-cluster-key --force --timeout 1s"), Exits(3, "MAY STILL WORK"));
   EXPECT_THAT(finish("retire-cluster-key"), Exits(0, "only the newest"));
   EXPECT_NE(tidelock(thief).exit, 0);
+}
+
+TEST_F(Rotation, EndsTheFalseAddressesThatAThiefGaveAProxy) {
+  const net::Address victim = config.proxies[0].peer_address.resolve();
+  const net::UdpSocket socket(victim.with_port(0));
+  nopaxos::MemberNews lie{.members = config::list_members(config)};
+  lie.members.group.version = {1000};
+  for (const std::uint8_t i : {0, 1}) {
+    std::swap(lie.members.sequencers[i].address, lie.members.sequencers[i].client_address);
+  }
+  seal::PeerChannel thief(seal::RoleKeys(keyring()).reduced_to(seal::KeyRole::kProxy),
+                          nopaxos::sequencer_node(2));
+  const auto version = [&] {
+    const auto answered = [](const ClusterStatus& status) {
+      return status.frontend(proxy_member(0));
+    };
+    return Operator(config).await(answered, 60s).proxies.at(0).value().peers.members;
+  };
+  ASSERT_NO_FATAL_FAILURE(rotate());
+  ASSERT_TRUE(eventually([&] {
+    Bytes datagram;
+    thief.seal(nopaxos::proxy_node(0),
+               wire::encode(identity_of(config)) + wire::encode(nopaxos::Message(lie)), datagram);
+    socket.send(victim, datagram);
+    return version() == lie.members.version();
+  }));
+
+  ASSERT_NO_FATAL_FAILURE(retire());
+  for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
+  EXPECT_THAT(tidelock(list_with(keyring()) + " --timeout 30s"), Exits(0, "name=witness"));
+  EXPECT_EQ(version(), nopaxos::MembersVersion{});
 }
 
 TEST_F(Rotation, ServersThatStartOnAnOldFileDoNotTakeTheRetiredKey) {

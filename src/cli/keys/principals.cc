@@ -350,7 +350,7 @@ struct ConfirmPrincipal : Target {
       const bool suspended = leases::is_suspended(seen.credential);
       require_key_in_file(suspended ? seen.previous : seen.credential, session.keyring);
       if (!suspended) return seen;
-      return session.administrator.change(based_on(seen, Administer::ConfirmKey{seen.previous}));
+      throw Error("the lost writes may have revoked this key; run `tidelock rotate-principal`");
     };
     return session.conclude(update_principal(session.administrator, found.value(), confirm));
   }

@@ -138,7 +138,8 @@ leases::Limits record_first_limits(const config::Config& config) {
 
 leases::Millis ttl_to_outlast(leases::Millis seen, const config::Config& config,
                               const Lineage& cluster) {
-  return std::max(seen, TtlRecord(config).longest_ttl(cluster).value_or(kWorstTtl));
+  return std::max(seen,
+                  std::max(TtlRecord(config).longest_ttl(cluster).value_or(kWorstTtl), kWorstTtl));
 }
 
 bool awaits_the_operator(leases::Millis wait) { return wait >= leases::outlasting(kWorstTtl); }

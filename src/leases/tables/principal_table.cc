@@ -211,6 +211,10 @@ void PrincipalTable::inherit(const PrincipalTable& predecessor) {
 
 void PrincipalTable::inherit_suspended(const PrincipalTable& predecessor) {
   copy_without_graces(predecessor);
+  suspend_all();
+}
+
+void PrincipalTable::suspend_all() {
   for (const auto& [name, account] : by_name_) {
     if (is_suspended(account->credential)) continue;  // By an earlier loss.
     Account& suspended = rows_.edit(*account);

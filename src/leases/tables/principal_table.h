@@ -58,6 +58,7 @@ class PrincipalTable {
 
   Result apply(const Administer& request);  // It must be valid and permitted.
   void give_default_fleet_quota();          // Unless an operator has changed that principal.
+  void suspend_all();
   void shorten_graces(Duration by);
   [[nodiscard]] Principals list(const ListPrincipals& request) const;
 

@@ -190,15 +190,15 @@ Two rows above had been mended already. `standby_*` give `wait-healthy` 4 s, and
 
 ## The changes after 4ef3729d, and the rest since 3615f92
 
-An independent reader, who wrote none of these, read every hunk that takes a line from a test or a checker since 3615f92, at b27888aa. No test file was deleted.
+An independent reader, who wrote none of these, read every hunk that takes a line from a test or a checker since 3615f92, up to b97db529. No test file of 3615f92 was deleted.
 The numbers are from that reader's runs of the simulator. Everything else was only read.
 
 ### From 3b772c74 on
 
 | change | verdict | is it justified, and does it hide a defect? |
 |---|---|---|
-| `NeededDisk.ADeadDonorsSnapshotThatIsOnlyJustWritten…` waits for the fetch before the donor dies | **weaker** in timing | The timing was changed after seed 3 failed. The delay is real, and is not hidden: `…IsBegunOnlyOnceItIsNeeded…` is expected to fail for that cause. But its donor dies at once, so the story that failed is no longer run. |
-| `Disks.BytesThatAreOverwritten…` must pass, and waits for the scrub before the restart | stricter in checks, **weaker** in timing | It restarted after 2 s, and now allows each replica 60 s. A restart before the scrub still loses writes. The known issue says so, but its test shows only a damaged header. |
+| `NeededDisk.ADeadDonorsSnapshotThatIsOnlyJustWritten…` waits for the fetch before the donor dies | **weaker** in timing | The timing was changed after seed 3 failed. The delay is real, and is not hidden: `…IsBegunOnlyOnceItIsNeeded…` is expected to fail, and since 99890ffc also runs the unchanged story with its seeds. Seeds whose fetch has begun keep the old timing and bound. |
+| `Disks.BytesThatAreOverwrittenUnder…` and `Disks.AHeaderThatIsOverwritten…` must pass, and wait for the scrub before the restart | stricter in checks, **weaker** in timing | They restarted after 2 s, and now allow each replica 60 s. A restart before the scrub still loses writes. The known issue says so, but its test shows that only for damage during an outage. |
 | `Successors.WhatKeepsATicketIsUrgent` and its twin in Go are removed | stricter in cases, **weaker** in one | They pinned a mechanism that cost other holders their leases. Four stories now check that the rival stays out. The fifth, with two adoptions over a tiny rate, is expected to fail, and is a known issue. |
 | `crowd_beside_a_holder.py`: `adoptions` must hold, but runs only in `make promises`, like the other three since cfc9a39f | **weaker** in CI | **It could hide one.** Those three left CI after 4 of 40 runs had lapses on a loaded machine, which nobody traced. CI has only the unit tests, such as `…OverARateAdoptersNeverRank…`. |
 | `AcceptLoss.IsRefusedBesideASpare…` names the killed spare as destroyed | as strict, for a new rule | The refusal is checked as before. The old last line asserted the bug, and `silent_spare.py` now wants a refusal until the spare is named. |
@@ -207,11 +207,12 @@ The numbers are from that reader's runs of the simulator. Everything else was on
 | `test_hangs.py` closes the client at two lines, and not seven | as strict | The thread's wait now has two lines up to its nap. If it made another wait, the test would hang. |
 | `RateOfOneHolder.ItsOwnLongWrites…` is three tests | stricter | The check of the set-up that went is also in `Keeper`. |
 | `test_a_holder_ends_when_its_reader_is_killed` is expected to fail | honest | It passed at 3615f92, so it records a regression, which the known issue describes. It waits 5 s for 30, and a failed set-up would count as its failure. The waiter's test has the same set-up, and must pass. |
-| the `.shipped` runs | stricter | They are additional. In 16 of them a chance failover turns any failure into a skip, and in none does a failover fail the test. |
+| the `.shipped` runs | stricter | They are additional. In those that need lasting roles a chance failover turns any failure into a skip, and in none does a failover fail the test. |
 | audit: `faultsBoundTheDelay`; Go's crowd that never asks | stricter | Both fail if their bug does not show. Both depend on real time, and the audit has no second try. |
 | the six slow seeds, the dead donor's two calls, the loss of a large call, the overload model, the two stories of gangs | stricter | Each expected failure checks its set-up, or has a twin that must pass. |
 | `outdated_files.py moved-proxy` waits until the removed proxy is unheard; `recoveries.py last-writes-elsewhere` repeats its set-up | as strict | Both are expected to fail, and only their set-ups changed. `last-writes` must now hold. |
-| `OldBackup.*` | unchanged | A fix was undone in 73c32f02, together with its tests. |
+| `Scrub.RepeatedDamage…` allows 16 more files, and not 12, in a journal that is bounded to 16, and not 100 | new; **weaker** in one check, stricter in another | Justified: the old bound held only because the scrub stopped after the first damage. It now wants three alarms. |
+| `OldBackup.AKeyThatNobodyHas…` and `recoveries.py deposed-leader` are expected to fail again; Go's `yield_test.go` is deleted | honest | Their fixes were undone in 73c32f02, 308129cb and dd40a680, and each bug is a known issue. `…ACrowdThatAsksAboutAnother` shows Go's. |
 
 ### From 3615f92 on
 

@@ -25,6 +25,7 @@ It never stops a replica. No read begins while one such replacement is under way
 | with the scrub | 1.04 to 1.13 | 2.7, 2.8, 2.8, 2.9 | 5.4, 5.9, 7.5, 10.3 |
 
 The first run was disturbed. Without it, the scrub seems to add 0.2 ms to p99 and about 2 ms to p99.9.
+An independent test, with one run each on a busy machine and disks slowed to 125 MB/s, saw p99 go from 8 to 11 ms, and 10 MB more memory. With 416,000 leases a round took over 210 s.
 
 **Tests.** `Disks.BytesThatAreOverwritten…` was expected to fail. It now waits for the mending and not for 2 s, and demands that no disk is lost and that the lease is held.
 `Disks.ASnapshotThatIsOverwritten…` and `Disks.FilesThatAreOnlyCopiedOrTouched…` are new.

@@ -124,5 +124,8 @@ func (s *session) prolongTicket(poll *task) {
 			s.unclaimed.keep(poll)
 		}
 	}
-	s.do(func() { s.submit(poll) })
+	s.do(func() {
+		poll.urgentAt = least(poll.urgentAt, s.now.Add(s.config.RetryFor/2)) // Nothing repeats it if it times out.
+		s.submit(poll)
+	})
 }

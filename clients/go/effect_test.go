@@ -139,6 +139,20 @@ func TestAnAdoptersPollLeadsABacklog(t *testing.T) {
 	equal(t, w.ordinary.Front().Value.(*task), poll)
 }
 
+func TestACancelledAdoptionsLastPollFallsDueBeforeItTimesOut(t *testing.T) {
+	c := answeringByHand(t)
+	impatient, cancel := context.WithCancel(ctx)
+	adoption := later(func() (*Lease, error) { return c.Adopt(impatient, Handle{1, 2}.Saved(), Options{}) })
+	c.answer(c.next(), adoptionPending{Ticket: 2, TTL: 24 * time.Hour, Remaining: 24 * time.Hour})
+	cancel()
+	failsAs(t, errOf(adoption()), ErrUnknown)
+	equal(t, c.next().urgent, false)
+	equal(t, inLoop(c.Client, func() bool {
+		poll := c.session.window.all()[0]
+		return poll.urgentAt < poll.expiresAt
+	}), true)
+}
+
 func TestOverARateOnlyASoleAdoptersLatePollIsUrgent(t *testing.T) {
 	c := answeringByHand(t)
 	setRefusal := func(last *refusal) { c.session.do(func() { c.session.dispatcher.lastRefusal = last }) }

@@ -79,9 +79,12 @@ void Acquirer::poll_ticket(Attempts::iterator attempt, Instant now) {
 }
 
 // A ticket lasts one TTL from its last poll. This poll gives all of that to the caller's retry.
+// Nothing repeats it, so it becomes urgent before it could time out.
 void Acquirer::prolong_ticket(const Attempt& attempt, Instant now) {
-  client_.poll_ticket(on_condition(attempt.claim.condition, attempt.operation),
-                      attempt.poll_urgent_at, adoptions_ > 1, {}, now,
+  const Instant urgent_at =
+      std::min(attempt.poll_urgent_at, now + client_.settings().retry_for / 2);
+  client_.poll_ticket(on_condition(attempt.claim.condition, attempt.operation), urgent_at,
+                      adoptions_ > 1, {}, now,
                       [this, poll = attempt.operation](const Reply& reply) {
                         if (reply.as<leases::Adopted>() != nullptr)
                           client_.unclaimed().keep({poll, reply});

@@ -90,6 +90,26 @@ TEST_F(BehindABacklog, OfOtherClientsAnAdopterKeepsItsTicket) {
   EXPECT_TRUE(adopter_keeps_rival_out([&] { world.ordinary_calls_wait = 4s; }));
 }
 
+TEST_F(BehindABacklog, OfOtherClientsACancelledAdoptionIsKeptForAWholeTtl) {
+  World::User& cat = world.user();
+  const auto old = bob.hold("a", 30s);
+  const auto rival = world.user().acquire("a", 1min, 1min);
+  const auto first = std::make_shared<std::optional<Acquired>>();
+  const Acquirer::Wait wait = cat.acquirer.adopt(old->handle(), world.now, cat.claim(first));
+  world.run_for(7s);
+  world.ordinary_calls_wait = 20s;
+  cat.write(take("other"));
+  world.run_for(2s);
+  cat.acquirer.abandon(wait, world.now);
+  world.run_for(15s);
+  world.ordinary_calls_wait = 0s;
+  world.run_for(14s);
+  const auto retry = std::make_shared<std::optional<Acquired>>();
+  cat.acquirer.adopt(old->handle(), world.now, cat.claim(retry));
+  EXPECT_EQ(world.await(retry).holdings.size(), 1);
+  EXPECT_FALSE(*rival);
+}
+
 TEST_F(BehindABacklog, OverATinyRateASoleAdopterKeepsItsTicket) {
   world.await(adopt(*bob.hold("adopted", 1s)));
   EXPECT_TRUE(adopter_keeps_rival_out([&] { begin_backlog(20); }, /*other_adoptions=*/0));

@@ -78,6 +78,23 @@ TEST_F(SpentHandles, AnAdoptionWhoseTermHasEndedIsKeptForAWholeTtl) {
   KNOWN_ISSUE(world.await(adopt().result).holdings.size() == 1);
 }
 
+TEST_F(SpentHandles, ALateLastPollWinsNothingOnceItsTermHasEnded) {
+  const auto term = bob.hold("term", 1h);
+  const Call call;
+  Claim claim = bob.claim(call.result);
+  claim.condition = leases::Condition{"term", term->belief().token};
+  const Acquirer::Wait wait = bob.acquirer.adopt(old->handle(), world.now, claim);
+  world.run_for(58s);
+  world.await(ada.write(leases::Release{term->handle()}));
+  bob.mute = true;
+  bob.acquirer.abandon(wait, world.now);
+  world.run_for(3s);  // The old holder's deadline passes.
+  bob.mute = false;
+  world.run_for(3s);
+  const Reply name = world.await(ada.get("a"));
+  EXPECT_TRUE(name.as<leases::Lease>()->holders.at(0).in_transfer);
+}
+
 TEST_F(SpentHandles, ARetryGetsTheLeaseThatTheLastPollWon) {
   const Call call = adopt();
   world.run_for(59s);

@@ -21,6 +21,25 @@ func TestADeferredReleaseLeavesAnUnknownTransferToItsRetry(t *testing.T) {
 	failsAs(t, must(other.Redeem(ctx, must(lease.Transfer(ctx)), forAnHour)).Release(ctx), nil)
 }
 
+func TestADeferredReleaseFreesALeaseWhoseHandOffWasUnknownAndThenRevoked(t *testing.T) {
+	other := connect(t, patient(t))
+	c, network := behindRelay(t, patient(t))
+	lease := must(c.Acquire(ctx, t.Name(), forAnHour))
+	must(other.Revoke(ctx, t.Name(), lease.Token()))
+	network.loseAnswers.Store(true)
+	impatient, cancel := context.WithCancel(ctx)
+	first := later(func() (any, error) { return nil, lease.HandOff(impatient) })
+	eventually(t, func() bool {
+		return inLoop(c, func() bool { return c.session.givingUp[lease.Token()] > 0 && c.session.inStage[stageSent] > 0 })
+	})
+	cancel()
+	failsAs(t, errOf(first()), ErrUnknown)
+	network.loseAnswers.Store(false)
+	failsAs(t, lease.HandOff(ctx), ErrRevoked)
+	failsAs(t, lease.Release(ctx), nil)
+	equal(t, len(must(other.Get(ctx, t.Name())).Holders), 0)
+}
+
 func TestADeferredReleaseLeavesAHandOffThatWasNotExecuted(t *testing.T) {
 	c, network := behindRelay(t, patient(t))
 	lease := must(c.Acquire(ctx, t.Name(), Options{TTL: time.Hour, ManualRenewal: true}))

@@ -281,7 +281,9 @@ func (l *Lease) giveUpBy(ctx context.Context, way disposal, call func(context.Co
 		if way != byRelease {
 			l.mayRetry = err != nil && !isLoss(err)
 		}
-		if way == byHandOff && err != nil && !errors.Is(err, ErrUnknown) {
+		if way == byHandOff && errors.Is(err, ErrRevoked) {
+			l.handOffs = 0 // Nobody has adopted it, and nobody can.
+		} else if way == byHandOff && err != nil && !errors.Is(err, ErrUnknown) {
 			l.handOffs--
 		}
 	}()

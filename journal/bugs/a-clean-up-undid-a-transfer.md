@@ -11,3 +11,17 @@
 **Tests.** `TestADeferredReleaseLeaves…`, `test_giving_up.py`, `Api.DestroyingALeaseLeavesItsUnknownTransfer…`.
 
 **Cost.** If the program neither retries nor releases explicitly, the name is idle for a TTL.
+
+## A hand-off that was unknown, and then revoked
+
+**Found by:** a reading of the Go client, in an independent test of the clients.
+
+**How it showed.** A hand-off ended as `unknown`, and its retry as `revoked`. Go's `Release` then did nothing, nor did C++'s destructor or Java's `close`, and the name stayed taken until the lease expired.
+
+**Cause.** The first hand-off still counted as one that might take effect.
+
+**Fix.** `revoked` clears that count. An adoption would have made the handle `gone`, and nobody can adopt a revoked lease, so there is no successor to protect. Python goes by C++.
+
+**Tests.** `TestADeferredReleaseFreesALeaseWhoseHandOff…`, `FinalizedApi.ALeaseIsReleasedIfItsHandOffWasUnknown…`, `KeepingTest.aLeaseWhoseHandOffWasUnknown…`.
+
+**Cost.** None.

@@ -155,13 +155,14 @@ Pending<HandedOff> Lease::hand_off() {
     };
     const auto on_reply = [&engine, disposal, handle, meeting,
                            translate](const client::Reply& reply) {
-      if (reply.outcome != client::Outcome::kUnknown && reply.as<leases::HandedOff>() == nullptr) {
-        --disposal->hand_offs;
-      }
       // After any other failure a successor can still adopt the lease.
-      if (reply.failed_as(leases::Failed::Reason::kRevoked) && disposal->hand_offs == 0) {
+      if (reply.failed_as(leases::Failed::Reason::kRevoked)) {
+        disposal->hand_offs = 0;
         disposal->done = disposal->detached;
         release_if_untransferred(engine.client(), *disposal, handle, reply.ended);
+      } else if (reply.outcome != client::Outcome::kUnknown &&
+                 reply.as<leases::HandedOff>() == nullptr) {
+        --disposal->hand_offs;
       }
       api::expect<leases::HandedOff>(engine, meeting, translate)(reply);
     };

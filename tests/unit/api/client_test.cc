@@ -118,6 +118,20 @@ TEST(FinalizedApi, ALeaseIsReleasedIfItWasRevokedBeforeItsHandOff) {
   }
 }
 
+TEST(FinalizedApi, ALeaseIsReleasedIfItsHandOffWasUnknownAndThenRevoked) {
+  testing::LoopbackService service(/*finalized=*/true);
+  Client ada({.config_file = service.config_file, .retry_for = 1s, .resolve_for = 1ms});
+  Client bob({.config_file = service.config_file});
+  std::optional lease = ada.acquire("printer", {.ttl = 1h, .wait = 1min}).wait().value();
+  ASSERT_EQ(bob.revoke("printer").wait()->holders, 1);
+  service.deaf = true;
+  EXPECT_EQ(lease->hand_off().wait().failure().code, Code::kUnknown);
+  service.deaf = false;
+  while (lease->hand_off().wait().failure().code != Code::kRevoked) continue;
+  lease.reset();
+  EXPECT_TRUE(bob.acquire("printer", {.wait = 10s}).wait());
+}
+
 TEST_F(Api, ALeaseIsReleasedIfItsTransferFails) {
   for (const bool destroyed_first : {false, true}) {
     std::optional lease = ada.acquire("printer", {.ttl = 1h, .wait = 1min}).wait().value();

@@ -95,7 +95,11 @@ public final class Lease implements AutoCloseable {
       write("hand-off", handle);
     } catch (TidelockException failure) {
       hasNoSuccessor = failure.is("revoked");
-      if (!failure.outcomeUnknown()) {
+      if (hasNoSuccessor) {
+        synchronized (givenUpBy) {
+          givenUpBy.removeIf("hand-off" ::equals); // Earlier attempts have no successor either.
+        }
+      } else if (!failure.outcomeUnknown()) {
         withdraw("hand-off");
       }
       throw failure;

@@ -124,6 +124,21 @@ public final class KeepingTest {
   }
 
   @Test
+  public void aLeaseWhoseHandOffWasUnknownAndThenRevokedIsReleased() throws Exception {
+    try (Wire wire = new Wire(URL)) {
+      Client client = new Client(wire.url(), KEY, HttpClient.newBuilder(), Duration.ofSeconds(4));
+      try (Lease lease = client.acquire("keeping/unknown", LONG)) {
+        client.revoke("keeping/unknown");
+        wire.routedHost = "nowhere";
+        assertEquals(true, assertThrows(TidelockException.class, lease::handOff).outcomeUnknown());
+        wire.routedHost = "";
+        assertEquals("revoked", assertThrows(TidelockException.class, lease::handOff).code());
+      }
+      assertEquals(0, client.get("keeping/unknown").holderCount());
+    }
+  }
+
+  @Test
   public void aLeaseWhoseTransferFailedCanBeReleased() throws Exception {
     try (Wire wire = new Wire(URL)) {
       Client client = new Client(wire.url(), KEY, HttpClient.newBuilder(), Duration.ofSeconds(4));

@@ -31,6 +31,8 @@ type connection struct {
 	rejectedAt   Instant // Never, unless it has been rejected and not welcomed.
 	keyChangedAt Instant
 	keyProblem   string // Why the key file is being ignored, or empty.
+
+	releasePatience keyPatience // Of all releases, or a dead key would delay each batch anew.
 }
 
 func dial(config Config) (*connection, error) {

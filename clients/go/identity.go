@@ -179,7 +179,7 @@ func shouldYieldNumber(refused *task) bool {
 	return !hasHandle && !confirms && refused.number-refused.acknowledged > maxInFlight
 }
 
-// requeue is for a write whose number has been barred. It is ordinary again, and ahead of all later requests.
+// requeue is for a write whose number has been barred or denied. It is ordinary again, and ahead of all later requests.
 func (s *session) requeue(t *task) {
 	s.withdraw(t, stageWaiting)
 	t.who, t.urgent = nil, false
@@ -206,6 +206,10 @@ func (s *session) finishWrite(t *task, r result) {
 	switch {
 	case t.releases() && failedAs(r, failedUnknownClient):
 		s.releaseAgain(t, r)
+	case t.releases() && s.awaitsKey(r):
+		// The service stores a denial, so the release will need a new number. Until then it keeps its place.
+		t.urgentAt = s.now.Add(pollInterval)
+		s.setTimer(t)
 	case barred && t.tooNew:
 		s.end(t, reply{result: failed{failedInvalid, needsFinalize}})
 	case barred && t.yieldsNumber && !t.resolving:

@@ -13,7 +13,7 @@ const (
 )
 
 // A rotation with no grace ends a key a moment before its client can read the new one. So a call that
-// waits asks again for a while, and only then takes such a denial to be final.
+// waits, or a release, asks again for a while, and only then takes such a denial to be final.
 type keyPatience struct{ endsAt time.Time }
 
 // bears takes each of the call's outcomes. It is true of a denial after which the call should ask again.

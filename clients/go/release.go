@@ -1,6 +1,9 @@
 package tidelock
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 const registerBackoff = time.Second
 
@@ -16,6 +19,12 @@ func (s *session) releaseAgain(t *task, refusal result) {
 	t.rested = true
 	s.setTimer(t)
 	s.tell(t, reply{err: &Error{Code: ErrUnknown, Message: errorOf(refusal).(*Error).Message}})
+}
+
+// awaitsKey takes each answer to a release. It is true of a denial after which to send that one again.
+func (s *session) awaitsKey(r result) bool {
+	_, err := expect[released](r, nil)
+	return s.releasePatience.bears(context.Background(), err)
 }
 
 func (s *session) giveBack(handles []Handle) { s.leaveLine("", handles) }

@@ -298,7 +298,9 @@ func (s *session) abandon(t *task) {
 		t.leaves = joins.Name
 		s.countLeaving(t.leaves, 1)
 	}
-	t.expiresAt, t.urgentAt = never, never
+	if t.expiresAt = never; !t.releases() {
+		t.urgentAt = never
+	}
 	s.setTimer(t)
 	if !t.resolving && !t.releases() {
 		t.resolving = true

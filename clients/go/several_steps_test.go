@@ -2,6 +2,7 @@ package tidelock
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,6 +48,45 @@ func TestAWaitOutlastsOneRotationAfterAnother(t *testing.T) {
 	}
 	failsAs(t, held.Release(ctx), nil)
 	must(wait())
+}
+
+func TestAReleaseGivesARotatedKeyTimeToArrive(t *testing.T) {
+	other, config := connect(t, patient(t)), patient(t)
+	config.KeyFile = filepath.Join(t.TempDir(), "key")
+	tidelock := func(words ...string) { must(exec.Command(os.Getenv("TIDELOCK_PROGRAM"), words...).Output()) }
+	principal := fmt.Sprint("go-releasers-", time.Now().UnixNano())
+	tidelock("add-principal", principal, config.KeyFile, "--hold", principal)
+	c := connect(t, config)
+	for round := 0; round < 5; round++ {
+		lease := must(c.Acquire(ctx, principal, forAnHour))
+		tidelock("rotate-principal", principal, config.KeyFile, "--grace", "0s")
+		failsAs(t, lease.Release(ctx), nil)
+		equal(t, must(other.Validate(ctx, principal, lease.Token())).Current, false)
+	}
+	lease := must(c.Acquire(ctx, principal, forAnHour))
+	tidelock("rotate-principal", principal, config.KeyFile+".elsewhere", "--grace", "0s")
+	failsAs(t, lease.Release(ctx), ErrDenied)
+}
+
+func TestAReleaseThatAwaitsAKeyGoesOnAfterItsTimeoutAndEndsWithItsClient(t *testing.T) {
+	c := answeringByHand(t)
+	denial := failed{failedDenied, "this key was revoked"}
+	first := later(func() (any, error) { return nil, c.Release(ctx, Handle{Token: 1}) })
+	denied := c.next()
+	c.session.do(func() {
+		release := c.session.window.all()[0]
+		c.session.dispatcher.remove(denied.id).onAnswer(denial)
+		c.session.expire(release)
+	})
+	failsAs(t, errOf(first()), ErrUnknown)
+	again := c.next()
+	equal(t, []any{again.Operation, again.Number}, []any{denied.Operation, denied.Number + 1})
+	c.answer(again, released{})
+
+	second := later(func() (any, error) { return nil, c.Release(ctx, Handle{Token: 2}) })
+	c.answer(c.next(), denial)
+	c.Close()
+	failsAs(t, errOf(second()), ErrUnknown)
 }
 
 func TestACancelledAdoptionProlongsItsTicket(t *testing.T) {

@@ -9,7 +9,7 @@ type task struct {
 	body      []byte    // The encoded operation, or read.
 	work      int64
 	urgent    bool
-	urgentAt  Instant // When a renewal or an adopter's poll falls due. Otherwise never.
+	urgentAt  Instant // When a renewal, an adopter's poll or a denied release falls due. Otherwise never.
 	safeUntil Instant // Of the Lease that it renews, or never. A Lease's renewal is never refused.
 	waits     bool    // It is a waiter's, and is resolved for as long as its context lasts.
 	ofSeveral bool    // It is the poll of an adopter whose client has other adoptions.
@@ -125,6 +125,9 @@ func (t *task) ring() {
 		s.expire(t)
 	} else if _, renews := t.op.(renew); renews {
 		s.onRenewalDue(t)
+	} else if t.releases() {
+		t.urgentAt = never
+		s.requeue(t)
 	} else {
 		s.onPollDue(t)
 	}

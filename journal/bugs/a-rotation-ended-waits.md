@@ -22,10 +22,21 @@
 
 **Tests.** `Successors.AWaitOutlastsOneRotationAfterAnother`, and Go's test of that name.
 
-## Still open: a release in that moment
+## A release in that moment
 
-The same test ended twenty Python blocks just after such a rotation. Each release was denied, none raised, and all twenty names stayed taken for their TTL (D12, D64). Release 0.3.0 does the same.
-`Successors.AReleaseOutlastsTheMoment…` is expected to fail.
+**Found by:** the same test. It ended twenty Python blocks just after such a rotation. Each release was denied, none raised, and all twenty names stayed taken for their TTL (D12, D64). Release 0.3.0 does the same.
 
-A fix was not tried. The client would hold back such a denial for 2 s, and send the release again meanwhile. It cannot report `denied` first, since that says that the release will never take effect.
-The 2 s must count for the client and not for each release, or a dead key would cost 2 s for each batch. Go also needs its resting releases to keep their callers' timeout.
+**Cause.** A denial was a release's final answer.
+
+**Fix.** In C++ and Go, a client holds such a denial back for the same 2 s, and sends the release again every 200 ms. The service stores a denial, so each copy takes a new number.
+The 2 s count for the client and its key, and not for each release, or a dead key would cost 2 s for each batch. The release stays in flight between copies, so its caller's timeout and the second that `close` allows still apply.
+The same script then left no name taken.
+
+A gateway's clients each have one key for good, so they still deny at once. Java needed no change, by reading: after a 401, each call waits for a fresh read of its key file, and is repeated if that has a new key.
+That gives the command 250 to 500 ms to write the file, and not 2 s. After that `release` throws, and `close` logs the failure.
+
+**Tests.** `Successors.AReleaseOutlastsTheMoment…`, `Successors.ReleasesShareOneWait…`, `Successors.AReleaseThatAwaitsAKey…`, `TestAReleaseGivesARotatedKey…`, `TestAReleaseThatAwaitsAKey…`.
+
+**Cost.** A release under a key that has ended for good hears so up to 2 s later, and the client's other ordinary calls can wait behind it meanwhile. `close` can then take its whole second.
+
+**Not covered.** A client that was evicted reads a name to find what an unknown call won. By reading, a denial of that read still ends the search, and the lease expires.

@@ -95,7 +95,18 @@ void Client::on_registered(leases::Result&& result, Instant asked_at, Instant no
 
 void Client::on_new_key(Instant now) {
   key_changed_at_ = now;
+  key_patience_ = {};
   if (now < holds_until_) set_identity_timer(now);
+}
+
+// The service stores a denial, so the release will need a new number. Until then it stays in
+// flight, ahead of later requests.
+void Client::await_key(Task& release, leases::Result&& denial, Instant now) {
+  release.awaits_key = true;
+  release.timer->set(now + settings_.poll_interval);
+  if (now >= release.asked_at + settings_.retry_for + settings_.resolve_for) {
+    report(release, Outcome::kUnknown, std::move(denial), now);
+  }
 }
 
 Instant Client::refresh_time() const {

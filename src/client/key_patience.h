@@ -7,19 +7,22 @@
 namespace tidelock::client {
 
 // A rotation with no grace ends a key a moment before its client can read the new one. So a call
-// that waits asks again for a while, and only then takes such a denial to be final.
+// that waits, or a release, asks again for a while, and only then takes such a denial to be final.
 class KeyPatience {
  public:
   // Takes each of the call's replies. True if this one is a denial after which it should ask again.
   [[nodiscard]] bool bears(const Reply& reply, Instant wait_until) {
-    if (!reply.result) return false;
-    const auto* failed = std::get_if<leases::Failed>(&*reply.result);
+    return reply.result && bears(*reply.result, reply.ended) &&
+           reply.ended + kTimeToAskAgain < wait_until;
+  }
+  [[nodiscard]] bool bears(const leases::Result& result, Instant now) {
+    const auto* failed = std::get_if<leases::Failed>(&result);
     if (failed == nullptr || !failed->message.starts_with("this key was revoked")) {
       ends_at_ = kNever;
       return false;
     }
-    ends_at_ = std::min(ends_at_, reply.ended + kLasts);
-    return reply.ended < ends_at_ && reply.ended + kTimeToAskAgain < wait_until;
+    ends_at_ = std::min(ends_at_, now + kLasts);
+    return now < ends_at_;
   }
 
  private:

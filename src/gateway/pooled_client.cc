@@ -17,6 +17,12 @@ constexpr Duration kEnrolInterval = 1s;
 // Anyone can forge a rejection, so a real frontend gets this long to contradict it.
 constexpr Duration kRejectionStandsAfter = 300ms;
 
+// A caller with a new key gets other clients.
+client::Settings for_one_key(client::Settings settings) {
+  settings.key_may_change = false;
+  return settings;
+}
+
 }  // namespace
 
 PooledClient::PooledClient(client::Topology topology, const seal::PrincipalKey& key,
@@ -25,7 +31,7 @@ PooledClient::PooledClient(client::Topology topology, const seal::PrincipalKey& 
     : shared_(shared),
       party_(party),
       sealed_(std::move(topology), key, *this, net::system_entropy),
-      client_(sealed_.connection(), settings),
+      client_(sealed_.connection(), for_one_key(settings)),
       due_(schedule, [this](Instant now) { advance(now); }) {}
 
 PooledClient::~PooledClient() {

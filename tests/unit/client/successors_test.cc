@@ -199,7 +199,38 @@ TEST_F(Successors, AReleaseOutlastsTheMomentBeforeARotatedKeyArrives) {
   world.credential = leases::kOperator;
   ada.client.on_new_key(world.now);
   world.run_for(5s);
-  KNOWN_ISSUE(world.service.census().leases == 0);
+  EXPECT_EQ(world.service.census().leases, 0);
+}
+
+TEST_F(Successors, ReleasesShareOneWaitForEachKey) {
+  const auto holder = ada.hold("a", 1min);
+  for (int key = 7; key < 9; ++key) {
+    world.credential = leases::credential_of(leases::principal_of(leases::kOperator), key);
+    std::vector<Later<Reply>> releases(1000);
+    for (auto& release : releases) release = ada.write(leases::Release{holder->handle()});
+    world.run_for(1900ms);
+    for (const auto& release : releases) ASSERT_FALSE(release->has_value());
+    world.run_for(600ms);
+    ASSERT_TRUE(ada.client.idle());
+    for (const auto& release : releases) {
+      ASSERT_TRUE((*release)->failed_as(leases::Failed::Reason::kDenied));
+    }
+    ada.client.on_new_key(world.now);
+  }
+}
+
+TEST_F(Successors, AReleaseThatAwaitsAKeyKeepsItsTimeoutAndGoesOn) {
+  World::User& hasty = world.user({.retry_for = 500ms, .resolve_for = 500ms});
+  const auto holder = hasty.hold("a", 1min);
+  world.credential = leases::credential_of(leases::principal_of(leases::kOperator), 7);
+  const auto release = hasty.write(leases::Release{holder->handle()});
+  world.run_for(1300ms);
+  ASSERT_TRUE(release->has_value());
+  EXPECT_TRUE((*release)->still_trying);
+  EXPECT_TRUE(hasty.client.is_giving_up(holder->handle().token));
+  world.credential = leases::kOperator;
+  world.run_for(500ms);
+  EXPECT_EQ(world.service.census().leases, 0);
 }
 
 TEST_F(Successors, AWaitIsDeniedIfNoNewKeyArrives) {

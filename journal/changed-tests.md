@@ -190,7 +190,7 @@ Two rows above had been mended already. `standby_*` give `wait-healthy` 4 s, and
 
 ## The changes after 4ef3729d, and the rest since 3615f92
 
-An independent reader, who wrote none of these, read every hunk that takes a line from a test or a checker since 3615f92, up to b97db529. No test file of 3615f92 was deleted.
+An independent reader, who wrote none of these, read every hunk that takes a line from a test or a checker since 3615f92, up to 71e0a2be. No test file of 3615f92 was deleted.
 The numbers are from that reader's runs of the simulator. Everything else was only read.
 
 ### From 3b772c74 on

@@ -38,6 +38,8 @@ An independent test, with one run each on a busy machine and disks slowed to 125
 | A segment with a damaged header was replaced, and the restart lost the disk all the same. A spare's header did that too. | The header stayed in the spare file, and a start cannot know that it was not the journal's end. | Each round reads the spares' headers, and zeroes a damaged one. | `Scrub.MendsTheHeadersOfAllFilesAtOnce`; `Disks.AHeaderThatIsOverwritten…`, which was expected to fail |
 | With `resident_log_bytes = 0` and reads that always fail, an idle replica had 155 journal files after 40 s, against a bound of 16 (D32). | Each replacement closed two nearly empty segments, which the log's tail then kept, outside the bound. | The scrub pauses while such segments exceed half the bound. | `Scrub.RepeatedDamage…` |
 | With little of the log in memory, a second damage raised no alarm in 55 s. | The first fix of the row above, in 3974bdd2, paused the scrub for even one such segment. | The same. | The same |
+| A spare's header went bad again after it was zeroed, and the replica exited. | In 3974bdd2 the tamper check took the page of zeros for a sample of the journal. | The write is shorter than a page, so it is not sampled. | `Disks.ASparesHeaderThatIsOverwrittenAgain…` |
+| A stuck bit in a spare's header hid all other damage. | In 3974bdd2 a round ended only once no spare was damaged. | A round reads the spares once. | `Scrub.GoesOnPastASpare…` |
 
 Zeroing a header is safe for the reason that reusing the file is: it is written only if the file is a spare at that moment, and in the lane that frees and reuses it.
 So even a wrong read can do no harm. `Scrub.LeavesADamagedSpareAlone…` and `Scrub.APowerCutAtAnyWrite…` check that.

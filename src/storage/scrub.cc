@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPausePerByte = 1us;
 constexpr Duration kLeastPause = 500ms;
+constexpr std::size_t kMostBlankedPerRound = 8;  // Each takes a sync, which delays the journal.
 
 bool is_whole(Disk& disk, const Segment& segment) {
   const Bytes bytes = disk.read(segment.file, 0, segment.size).value_or(Bytes());
@@ -36,10 +37,10 @@ bool has_damaged_header(Disk& disk, const std::string& file) try {
 
 bool Scrub::advance(Instant now) {
   if (now < due_ || !journal_.ready()) return false;
-  if (damaged_spare_.valid()) {
-    if (damaged_spare_.wait_for(0s) != std::future_status::ready) return false;
+  if (damaged_spares_.valid()) {
+    if (damaged_spares_.wait_for(0s) != std::future_status::ready) return false;
     due_ = now + std::max(pause_, kLeastPause);
-    mend_spare();
+    end_round();
     return false;
   }
   if (!is_whole_.valid()) {
@@ -84,24 +85,24 @@ std::uint64_t Scrub::begin_next_read() {
 std::uint64_t Scrub::begin_reading_spares() {
   std::vector<std::string> files = snapshots_.spares();
   files.insert(files.end(), journal_.spares().begin(), journal_.spares().end());
-  damaged_spare_ = disk_.read_later([&disk = disk_, files]() -> std::optional<std::string> {
+  damaged_spares_ = disk_.read_later([&disk = disk_, files] {
+    std::vector<std::string> damaged;
     for (const std::string& file : files) {
-      if (has_damaged_header(disk, file)) return file;
+      if (has_damaged_header(disk, file)) damaged.push_back(file);
+      if (damaged.size() == kMostBlankedPerRound) break;
     }
-    return std::nullopt;
+    return damaged;
   });
   return files.size() * kPage;
 }
 
-// The round ends once no spare is damaged.
-void Scrub::mend_spare() {
-  if (const std::optional<std::string> file = damaged_spare_.get()) {
-    journal_.blank_spare(*file);
-    snapshots_.blank_spare(*file);
-  } else {
-    snapshot_reads_ = 0;
-    segment_ = {};
+void Scrub::end_round() {
+  for (const std::string& file : damaged_spares_.get()) {
+    journal_.blank_spare(file);
+    snapshots_.blank_spare(file);
   }
+  snapshot_reads_ = 0;
+  segment_ = {};
 }
 
 }  // namespace tidelock::storage

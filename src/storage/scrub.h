@@ -1,8 +1,8 @@
 #pragma once
 
 #include <future>
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "storage/journal_writer.h"
@@ -22,7 +22,7 @@ class Scrub {
  private:
   [[nodiscard]] std::uint64_t begin_next_read();  // Returns its size.
   [[nodiscard]] std::uint64_t begin_reading_spares();
-  void mend_spare();
+  void end_round();
 
   Disk& disk_;
   JournalWriter& journal_;
@@ -30,7 +30,7 @@ class Scrub {
   Instant due_;
   Duration pause_{};  // After the present read.
   std::future<bool> is_whole_;
-  std::future<std::optional<std::string>> damaged_spare_;
+  std::future<std::vector<std::string>> damaged_spares_;
   // A round reads the latest snapshot's header and blocks, the segments, and the spares' headers.
   std::uint64_t snapshot_reads_ = 0;             // In this round.
   SegmentNumber segment_;                        // The last that was read in this round.

@@ -262,6 +262,18 @@ TEST_F(Disks, AHeaderThatIsOverwrittenUnderEveryRunningReplicaLosesNoLease) {
   EXPECT_TRUE(printer_is_held());
 }
 
+TEST_F(Disks, ASparesHeaderThatIsOverwrittenAgainStopsNoReplica) {
+  const ClusterStatus before = start();
+  const config::Path data = config.replicas[0].data;
+  ASSERT_TRUE(eventually([&] { return fs::exists(data / "journal-004"); }));
+  for (int i = 0; i < 4; ++i) {
+    overwrite(0, "journal-003", 0);
+    ASSERT_TRUE(eventually([&] { return std::ifstream(data / "journal-003").get() == 0; }));
+    std::this_thread::sleep_for(600ms);  // The tamper check takes its samples.
+  }
+  EXPECT_EQ(await_health().replicas[0]->process.pid, before.replicas[0]->process.pid);
+}
+
 // The snapshot that would mend the journal waits until a further slot is saved.
 TEST_F(Disks, BytesThatAreOverwrittenDuringAnOutageAreMended) {
   start();

@@ -119,6 +119,19 @@ TEST(Scrub, LeavesADamagedSpareAloneOnceItIsInUseAgain) {
   }
 }
 
+TEST(Scrub, GoesOnPastASpareThatStaysDamaged) {
+  Scrubbing machine;
+  const std::string spare = machine.spares().back();
+  const std::string latest = machine.latest_snapshot().file;
+  for (int i = 0; i < 200 && machine.alarms == 0; ++i) {
+    machine.disk.write_now({spare, 0, "damaged", Sync::kThisWrite});
+    if (i == 100) machine.overwrite(latest, kPage);
+    machine.scrub();
+    machine.settle();
+  }
+  EXPECT_EQ(machine.alarms, 1);
+}
+
 // The disk is lost while a header is still damaged, but it has all that was synced.
 TEST(Scrub, APowerCutAtAnyWriteLosesNothingWhileSparesAreMended) {
   for (std::size_t writes = 0; writes < 300; ++writes) {

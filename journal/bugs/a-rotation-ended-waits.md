@@ -32,6 +32,9 @@
 The 2 s count for the client and its key, and not for each release, or a dead key would cost 2 s for each batch. The release stays in flight between copies, so its caller's timeout and the second that `close` allows still apply.
 The same script then left no name taken.
 
+At first, C++ checked that timeout only when a denial came, and each copy began its own. An independent test of that fix had a release meet an outage, a denial and a second outage. It took 17 s, where 10 are allowed (D13).
+Its timer now rings at the caller's timeout too. `Successors.AReleaseKeepsItsTimeoutThough…` shows that.
+
 A gateway's clients each have one key for good, so they still deny at once. Java needed no change, by reading: after a 401, each call waits for a fresh read of its key file, and is repeated if that has a new key.
 That gives the command 250 to 500 ms to write the file, and not 2 s. After that `release` throws, and `close` logs the failure.
 

@@ -101,12 +101,10 @@ void Client::on_new_key(Instant now) {
 
 // The service stores a denial, so the release will need a new number. Until then it stays in
 // flight, ahead of later requests.
-void Client::await_key(Task& release, leases::Result&& denial, Instant now) {
+void Client::await_key(Task& release, Instant now) const {
   release.awaits_key = true;
   release.timer->set(now + settings_.poll_interval);
-  if (now >= release.asked_at + settings_.retry_for + settings_.resolve_for) {
-    report(release, Outcome::kUnknown, std::move(denial), now);
-  }
+  release.report_at = release.asked_at + settings_.retry_for + settings_.resolve_for;
 }
 
 Instant Client::refresh_time() const {

@@ -233,6 +233,27 @@ TEST_F(Successors, AReleaseThatAwaitsAKeyKeepsItsTimeoutAndGoesOn) {
   EXPECT_EQ(world.service.census().leases, 0);
 }
 
+TEST_F(Successors, AReleaseKeepsItsTimeoutThoughItIsDeniedBetweenTwoOutages) {
+  World::User& user = world.user({.retry_for = 5s, .resolve_for = 5s});
+  const auto holder = user.hold("a", 1min);
+  world.loss = 1;
+  world.credential = leases::credential_of(leases::principal_of(leases::kOperator), 7);
+  const auto release = user.write(leases::Release{holder->handle()});
+  world.run_for(8s);
+  world.loss = 0;
+  world.run_for(1s);
+  world.loss = 1;
+  world.run_for(900ms);
+  ASSERT_FALSE(release->has_value());
+  world.run_for(200ms);
+  ASSERT_TRUE(release->has_value());
+  EXPECT_TRUE((*release)->still_trying);
+  world.loss = 0;
+  world.credential = leases::kOperator;
+  world.run_for(2s);
+  EXPECT_EQ(world.service.census().leases, 0);
+}
+
 TEST_F(Successors, AWaitIsDeniedIfNoNewKeyArrives) {
   const auto holder = ada.hold("a", 1min);
   const auto wait = cat.acquire("a", 10s, kForever);

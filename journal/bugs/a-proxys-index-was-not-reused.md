@@ -27,7 +27,8 @@ Logging the present proxy's address, and stopping every other, would have needed
 
 **A live proxy exited as removed** (M1), as an independent test of the operator's tools found. It had moved to the machine of its predecessor, whose addresses the record called removed, and the next change of members outranked its file.
 An addition that reuses an index now records its version, in about eight bytes. A file with that version or a later one describes the successor, at whatever address. `outdated_files.py moved-back`.
-A file that lacks that version, because its entry was written by hand, still looks like the predecessor's own.
+A file that lacks that version, because its entry was written by hand, still looks like the predecessor's own, so that proxy still exits.
+The two files can be the same byte for byte, and only the predecessor must exit. `outdated_files.py moved-back-by-hand` is expected to fail.
 
 **What remains.** 0.3.0's `accept-loss` still drops the record (`beside_release_0_3.py old-accept-loss`).
 The record has the room that the list's 800 bytes leave, which is about 140 removals with IP addresses, and then drops its oldest.

@@ -24,7 +24,8 @@ The leader would make way for a follower that is 1,024 slots ahead, but a sequen
 ## The other four
 
 - **12544375506600805 and 23256795191444618** stand still after the storm. One disk went back to a copy from before its first view, and another rebooted. The first never sends its promise.
-  By reading, that is [the cost of a rule at cluster version 1](two-lost-beside-an-old-release.md): the operator must empty that disk and run `trust-disks`, and the simulated one does not empty it. No story shows it.
+  By reading, that is [the cost of a rule at cluster version 1](two-lost-beside-an-old-release.md): the operator must empty that disk and run `trust-disks`, and the simulated one does not empty it.
+  `TrustDisksInAnyGroup.IsNotNeededAtVersion1…` is expected to fail. It has three replicas, which resume by themselves at version 2, and after those two steps at version 1.
 - **28045500032745656** has a bare majority with writes of 720 ms. Slots are answered throughout, but a new client's calls take over 10 s. It looks like [a known kind](failovers-in-overload.md#the-failing-seeds), and was not traced further.
 - **56184632734909728** sends 1.92 datagrams a call in an outage of 60 s. That is a known kind too, and was not traced.
 

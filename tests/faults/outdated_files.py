@@ -4,7 +4,7 @@ import signal
 import sys
 import time
 
-from lab import FOLDER, ROOT, finish, heal, last_line, need, shell, verdict, within
+from lab import CONTROL, FOLDER, ROOT, finish, heal, last_line, need, shell, verdict, within
 from machines import monitor_says
 from separate_files import Machine, Site
 
@@ -184,6 +184,22 @@ def moved_back() -> None:
     verdict(not exited and listed and code == 0, f"it exited: {bool(exited)}; it is listed: {listed}; with its first file it exited {code}")
 
 
+def moved_back_by_hand() -> None:
+    """M1: as in moved_back, but the proxy's entry is written by hand, into a file with no version of the members."""
+    site = Site()
+    kept_by_hand = site.desk.config.read_text()
+    first = site.desk.add("proxy")
+    second = remove_and_succeed(0, site)
+    need(second.index == 0, "the index was not reused")
+    site.desk.edit(f'"{second.host}:', f'"{first.host}:')
+    first.copy_from(site.desk)
+    if not CONTROL:
+        first.config.write_text(f'{kept_by_hand}[[proxies]]\nclient_address = "{first.client_address}"\npeer_address = "{first.address}"\n')
+    run = first.cli("proxy", 0, seconds=15)
+    need(run.returncode in (0, 124), f"the proxy exited {run.returncode}: {last_line(run.stderr)}")
+    verdict(run.returncode == 124, f"the successor at its predecessor's addresses: {last_line(run.stderr)}")
+
+
 def rotation_after_a_removal() -> None:
     """D27: the other servers have just heard the removed replica."""
     site = Site(replicas=5)
@@ -349,6 +365,7 @@ def old_client_of_a_proxy() -> None:
 {"running-monitor": running_monitor, "shorter-names": shorter_names, "replaced-machine": replaced_machine,
  "old-client-of-a-proxy": old_client_of_a_proxy, "repeated": repeated, "old-address": old_address,
  "moved-proxy": lambda: moved_proxy(False), "heard-elsewhere": lambda: moved_proxy(True), "unmoved-proxies": unmoved_proxies,
+ "moved-back-by-hand": moved_back_by_hand,
  "moved-back": moved_back, "added-again-twice": lambda: added_again(True), "rotation-after-a-removal": rotation_after_a_removal,
  "commands": commands, "monitor": monitor, "addresses": addresses, "proxies": proxies, "removed": removed, "loss": loss,
  "lost-change": lost_change, "seven": seven, "added-again": added_again, "added-during-a-wait": added_during_a_wait}[sys.argv[1]]()

@@ -2,6 +2,7 @@
 #include "sim/trusting.h"
 
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -111,6 +112,36 @@ TEST(TrustDisksInAnyGroup, IsNeededOnlyWhenLostDisksUseUpAllToleratedFailures) {
         lose_beside_an_old_copy(replicas, lost, copy_is_old);
     }
   }
+}
+
+// Of three disks, one goes back to what `init` wrote, and another reboots. None is lost.
+bool resumes_beside_a_disk_from_before_any_view(nopaxos::ClusterVersion version) {
+  Cluster cluster({.settings = {.group = {3}}, .version = version});
+  World at_first(cluster.world().plan);  // The same seed makes the same disk.
+  const ReplicaHost::DiskImage from_init = ReplicaHost(at_first, 0).copy_disk();
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer", {.ttl = 1h}));
+  for (const int index : {0, 2}) cluster.replicas()[index].cut_power();
+  cluster.replicas()[0].roll_back(from_init);
+  cluster.run_for(1s);  // So the old view is over, and brings no disk up to date.
+  cluster.world().network.drop_stragglers();
+  const nopaxos::View view = cluster.world().invariants.newest_view();
+  cluster.heal();
+  cluster.run_for(20s);
+  const bool resumed = cluster.world().invariants.newest_view() != view;
+  if (!resumed) {  // What the operator must do meanwhile.
+    cluster.replicas()[0].cut_power();
+    cluster.replicas()[0].wipe();
+    cluster.heal();
+    cluster.run_for(1s);
+    EXPECT_TRUE(trust_disks_if_needed(cluster));
+  }
+  EXPECT_TRUE(still_held(cluster, ada));
+  return resumed;
+}
+
+TEST(TrustDisksInAnyGroup, IsNotNeededAtVersion1ForADiskThatHasBeenInNoView) {
+  ASSERT_TRUE(resumes_beside_a_disk_from_before_any_view(nopaxos::kVersion2));
+  KNOWN_ISSUE(resumes_beside_a_disk_from_before_any_view(nopaxos::kVersion1));
 }
 
 }  // namespace

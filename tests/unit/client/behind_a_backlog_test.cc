@@ -119,6 +119,24 @@ TEST_F(BehindABacklog, OverATinyRateOneOfTwoAdoptersKeepsItsTicket) {
   KNOWN_ISSUE(adopter_keeps_rival_out([&] { begin_backlog(20); }));
 }
 
+// Their polls need 160 calls a second. A real frontend charges 2 units for each.
+TEST_F(BehindABacklog, OverARateSixteenHundredAdoptionsAllSucceed) {
+  const auto failures_at = [this](int rate) {
+    world.rate.reset();
+    std::vector<std::shared_ptr<Holding>> leases;
+    while (leases.size() < 1600) {
+      leases.push_back(bob.hold(std::to_string(rate) + "/" + std::to_string(leases.size()), 30s));
+    }
+    world.rate = rate;
+    std::vector<Later<Acquired>> adoptions(leases.size());
+    std::ranges::transform(leases, adoptions.begin(), [&](auto& lease) { return adopt(*lease); });
+    return std::ranges::count_if(
+        adoptions, [&](const auto& each) { return world.await(each).holdings.empty(); });
+  };
+  ASSERT_EQ(failures_at(200), 0);
+  KNOWN_ISSUE(failures_at(100) == 0);
+}
+
 TEST_F(BehindABacklog, OverARateAdoptersNeverRankWithRenewals) {
   for (int i = 0; i < 400; ++i) adopt(*bob.hold(std::to_string(i), 30s));
   world.run_for(1s);

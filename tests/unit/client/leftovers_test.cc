@@ -48,6 +48,30 @@ TEST(Leftovers, WhatAnUnknownCallWonIsGivenBackThoughTheEvictedClientMustWaitFor
   EXPECT_TRUE(ada.client.idle());
 }
 
+TEST(Leftovers, AnEvictedClientsSearchOutlastsTheMomentBeforeARotatedKeyArrives) {
+  const auto is_given_back = [](nopaxos::Credential for_a_moment) {
+    World world({.client_idle = 1min});
+    world.credential = leases::kOperator;
+    World::User& ada = world.user();
+    const leases::ClientId evicted = ada.client.identity();
+    ada.deaf = true;
+    ada.acquire("printer", 10min);
+    world.run_until([&] { return world.service.census().leases == 1; });
+    ada.mute = true;
+    world.run_for(2min);
+    ada.deaf = ada.mute = false;
+    world.run_until([&] { return ada.client.identity() != evicted; });
+    world.credential = for_a_moment;
+    world.run_for(250ms);
+    world.credential = leases::kOperator;
+    ada.client.on_new_key(world.now);
+    world.run_for(30s);
+    return world.service.census().leases == 0;
+  };
+  ASSERT_TRUE(is_given_back(leases::kOperator));
+  KNOWN_ISSUE(is_given_back(leases::credential_of(leases::principal_of(leases::kOperator), 7)));
+}
+
 TEST(Leftovers, AnEvictedClientGivesBackItsOwnShareAndNoOther) {
   World world({.client_idle = 1min});
   World::User& ada = world.user();

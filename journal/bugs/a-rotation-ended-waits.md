@@ -35,6 +35,9 @@ The same script then left no name taken.
 At first, C++ checked that timeout only when a denial came, and each copy began its own. An independent test of that fix had a release meet an outage, a denial and a second outage. It took 17 s, where 10 are allowed (D13).
 Its timer now rings at the caller's timeout too. `Successors.AReleaseKeepsItsTimeoutThough…` shows that.
 
+A third test released 300 leases at `max_results`, beside renewals by hand, and one stayed taken in 5 of 21 rotations. C++ took a release that awaited a key for one that had been refused for room, and sent it again under its denied number.
+Each stored denial put off its new number, until the 2 s were over. Only its timer now sends it. `Successors.ReleasesAwaitARotatedKeyThough…` shows that.
+
 A gateway's clients each have one key for good, so they still deny at once. Java needed no change, by reading: after a 401, each call waits for a fresh read of its key file, and is repeated if that has a new key.
 That gives the command 250 to 500 ms to write the file, and not 2 s. After that `release` throws, and `close` logs the failure.
 

@@ -254,6 +254,26 @@ TEST_F(Successors, AReleaseKeepsItsTimeoutThoughItIsDeniedBetweenTwoOutages) {
   EXPECT_EQ(world.service.census().leases, 0);
 }
 
+TEST_F(Successors, ReleasesAwaitARotatedKeyThoughOthersAreRefusedForRoom) {
+  for (Duration late = 100ms; late <= 500ms; late += 20ms) {
+    World full(Servers::kCurrent, {.max_results = 1});
+    full.credential = leases::kOperator;
+    World::User& user = full.user();
+    const auto kept = user.hold("kept", 1min);
+    std::vector<leases::Handle> handles;
+    for (int i = 0; i < 300; ++i) handles.push_back(user.hold(std::to_string(i), 1min)->handle());
+    full.credential = leases::credential_of(leases::principal_of(leases::kOperator), 7);
+    full.one_way = [turn = 0]() mutable { return Duration(500us + ++turn % 7 * 700us); };
+    for (const leases::Handle& handle : handles) user.write(leases::Release{handle});
+    for (Duration passed{}; passed < 4s; passed += 20ms) {
+      if (passed == late) full.credential = leases::kOperator;
+      if (passed % 60ms == 0ms) user.write(leases::Renew{kept->handle()});
+      full.run_for(20ms);
+    }
+    ASSERT_EQ(full.service.census().leases, 1) << late.count();
+  }
+}
+
 TEST_F(Successors, AWaitIsDeniedIfNoNewKeyArrives) {
   const auto holder = ada.hold("a", 1min);
   const auto wait = cat.acquire("a", 10s, kForever);

@@ -249,7 +249,7 @@ std::shared_ptr<Call> ClientHost::open_call() {
 client::ReplyHandler ClientHost::ends(const std::shared_ptr<Call>& call) {
   return [this, call](const client::Reply& reply) {
     require(!call->ended(), "a call ends once");
-    world_.invariants.on_reply(reply);
+    world_.invariants.on_reply(reply, !call->holdings.empty());
     call->reply = reply;
     --running_->open_calls;
     if (call->on_end) call->on_end(*call);

@@ -180,4 +180,4 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [tuning-etcd](tuning-etcd.md): our first comparison was unfair to it.
 - [bench-checker](bench-checker.md): checking millions of answers without a search.
 - [lost-leases-in-the-bench](lost-leases-in-the-bench.md): seeing a lost lease with no witness, when a lapse fails a run, and two false alarms under flow control.
-- [costs-since-3615f92](costs-since-3615f92.md): `peak-loss` before and after the fixes of release 0.4.0.
+- [costs-since-3615f92](costs-since-3615f92.md): `peak-loss` and `region` before and after the fixes of release 0.4.0.

@@ -392,3 +392,30 @@ Four workloads of the bench then ran once each, on the same 24 cores. **Every op
 
 A copy of `crashes-in-flight` with bursts of 8 times the rate, in place of 3.5, had 17,095 and 13,382 in flight, and no violation or lost lease either.
 In both runs the generator itself was late. So at this commit only the simulator checks B11 at its full size.
+
+## At 4f6908e2
+
+Two independent testers wrote a driver and a checker that are not part of `make promises`. They record calls in C++, Go, Python, Java and HTTP on real processes, and judge order, beliefs, `busy`, lines, gangs, mirrors and the trail.
+The faults are kills, pauses, cuts, power cuts that drop unsynced writes, overload, zones, wrong dates, rotations, damaged journals and a half-finished upgrade from 3615f92. The checkers caught all 46 planted violations.
+They judge P8a loosely, and leave out `restore`, `accept-loss`, rights and rates. The machine's load was 60 to 90. One line of the C++ client changed afterwards.
+
+| code | plans | calls | result |
+|---|---|---|---|
+| 71e0a2be | 23 | 2.5 million | 21 held |
+| 4f6908e2 | 23 | 2.7 million | 22 held |
+
+No plan showed a lost write or a second believer. Nine of the last 23 showed late handovers (P8a), which are known issues. The three that did not hold:
+
+- **A `busy` with no obstacle** was the older checker's mistake. A preemption had ended as unknown, and its reservation lasted for its TTL, as O9 says. The newer checker accepts that answer.
+- **A newcomer passed a waiter** (D6). A proxy was cut off 65 ms before that waiter's turn, and other calls took up to 550 ms to find another. The waiter was skipped after 500 ms, and got the name next. That fits [a turn during a search](bugs/a-turn-during-a-search.md).
+- **A driver seemed to hang.** An evicted client's preemption ended as unknown, and the driver then waited three times 20 s for a count of waiters that could not come. Every call ended.
+
+The scripts of the reviews gave these results. The servers refuse the set-up of those that are not judged, or make it wait.
+
+| review of | hold | broken | not judged |
+|---|---|---|---|
+| 3615f92 | 118 | 4: bytes overwritten just before a power cut, a gang behind a backlog, the largest conditional `acquire_all`, slow clean stops | 3 |
+| deb9149 | 103 | 5: holders that are cut off, two floods, slow disks, drained proxies | 5 |
+
+Each broken one is a known issue. The spare that dies as it votes held once, and failed in two other runs. The three of 3615f92 that were not judged held at 4ef3729d once `shorten-wait` was added, and one had its repeated revocations made real ones.
+From a fresh clone, `make up` served the main job. `peak-loss` and `crashes-in-flight` had no violation and lost no lease, though only 6,678 and 10,974 calls were in flight at the kills.

@@ -33,3 +33,11 @@ The leader would make way for a follower that is 1,024 slots ahead, but a sequen
 
 The [nine seeds with twins](review-of-copies.md) still cannot be replayed, since neither their numbers nor their plan was kept. Their check failed in none of these seeds, which do not have that plan's many twins.
 [Seed 10448367662399889](two-false-alarms-of-the-simulator.md#seeds-that-were-not-fixed) passes at 4ef3729d. A second reading of its old trace agrees that lease time stopped 95 ms after a slot was answered, and did not explain the check's count either.
+
+## 5,000 more with lasting faults
+
+At 4f6908e2, two of 5,000 seeds from 32096478474272768 failed.
+
+- **32096478474277237** stood still for 40 s. A replica whose executor hung at its restart was elected, and stayed. That is [the stuck rebuild](#a-leader-that-is-stuck-in-a-rebuild).
+- **32096478474276720** failed "no token is issued twice", which was the check's mistake. A redemption of 100 ms had round trips of 111 ms, so it ended as too late, with no lease. The same client's retry went on from it, and ended with that same write's reply.
+  The saved log has one grant. The check now demands that a token comes from one write, and gives the program a lease at most once. The seed then passes.

@@ -40,4 +40,5 @@ At 4f6908e2, two of 5,000 seeds from 32096478474272768 failed.
 
 - **32096478474277237** stood still for 40 s. A replica whose executor hung at its restart was elected, and stayed. That is [the stuck rebuild](#a-leader-that-is-stuck-in-a-rebuild).
 - **32096478474276720** failed "no token is issued twice", which was the check's mistake. A redemption of 100 ms had round trips of 111 ms, so it ended as too late, with no lease. The same client's retry went on from it, and ended with that same write's reply.
-  The saved log has one grant. The check now demands that a token comes from one write, and gives the program a lease at most once. The seed then passes.
+  The saved log has one grant. The check now lets a token come again only from the same write, and only after a redemption that ended as too late. The seed then passes.
+  An independent reader agreed that the old check was wrong, and asked for that narrow form: the first version excused a repeat after any reply that gave no lease.

@@ -73,6 +73,7 @@ CallPtr ClientHost::acquire_all(std::vector<Bytes> names, const Wish& wish) {
 CallPtr ClientHost::redeem(leases::Handle ticket, const client::Belief& former,
                            leases::Millis ttl) {
   const auto call = open_call();
+  call->redeems = true;
   running_->acquirer.redeem(ticket, former.name, {ttl, former.limit}, now(), claim_for(call, {}));
   return call;
 }
@@ -249,7 +250,7 @@ std::shared_ptr<Call> ClientHost::open_call() {
 client::ReplyHandler ClientHost::ends(const std::shared_ptr<Call>& call) {
   return [this, call](const client::Reply& reply) {
     require(!call->ended(), "a call ends once");
-    world_.invariants.on_reply(reply, !call->holdings.empty());
+    world_.invariants.on_reply(reply, call->redeems && call->too_late);
     call->reply = reply;
     --running_->open_calls;
     if (call->on_end) call->on_end(*call);
@@ -272,8 +273,8 @@ client::Claim ClientHost::claim_for(const std::shared_ptr<Call>& call, const Wis
     };
   };
   const auto on_end = [this, call](client::Acquired&& acquired) {
-    if (acquired.ending == client::Acquired::Ending::kTooLate)
-      world_.probes.hit("granted too late");
+    call->too_late = acquired.ending == client::Acquired::Ending::kTooLate;
+    if (call->too_late) world_.probes.hit("granted too late");
     for (const auto& holding : acquired.holdings) {
       call->holdings.push_back(holding);
       holdings().push_back(holding);

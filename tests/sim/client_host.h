@@ -13,6 +13,8 @@ namespace tidelock::sim {
 
 // A call, as its caller sees it.
 struct Call {
+  bool redeems = false;
+  bool too_late = false;
   std::optional<client::Reply> reply;                         // Once it has ended.
   std::vector<std::weak_ptr<client::Holding>> holdings;       // What it won.
   client::Standing worst_standing = client::Standing::kHeld;  // Of those, at any time.

@@ -419,3 +419,8 @@ The scripts of the reviews gave these results. The servers refuse the set-up of 
 
 Each broken one is a known issue. The spare that dies as it votes held once, and failed in two other runs. The three of 3615f92 that were not judged held at 4ef3729d once `shorten-wait` was added, and one had its repeated revocations made real ones.
 From a fresh clone, `make up` served the main job. `peak-loss` and `crashes-in-flight` had no violation and lost no lease, though only 6,678 and 10,974 calls were in flight at the kills.
+
+## The check on 8d013286
+
+Of 23 plans, with 2.8 million calls, 22 held. No write was lost, and no lease had two believers. In the other, a change in the trail was dated 26 ms early just after a power cut, where the checker allows 25.
+That run was not kept, so its cause is inferred: [a session's first batches had no date](bugs/changes-had-an-older-batchs-date.md), and a script showed the same error after failovers.

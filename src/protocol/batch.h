@@ -38,8 +38,8 @@ struct Request {
   ByteView body;
 };
 
-// A batch is this header and then any number of Requests. One with no request is a tick. From
-// cluster version 2 on it may end with the sequencer's WallTime, which is shorter than any Request.
+// A batch is this header, any number of Requests, and the sequencer's WallTime, which is shorter
+// than any Request. One with no request is a tick. Releases up to 0.4.0 often left the date out.
 struct BatchHeader {
   Duration clock{};  // The sequencer's ServiceClock, read after the requests came.
   // Elapsed time which that clock did not count. Each batch brings a new part of it.
@@ -52,8 +52,8 @@ constexpr std::chrono::milliseconds most_withheld_beside(Duration clock) {
 }
 inline constexpr std::chrono::milliseconds kMostWithheldInVersion1{100};  // It ignores the rest.
 inline constexpr std::size_t kMaxBatchHeader = 10;  // Less than any Request takes.
-inline constexpr std::size_t kMaxPackedRequests = kMaxBatch - kMaxBatchHeader;
 inline constexpr std::size_t kMaxBatchDate = 7;
+inline constexpr std::size_t kMaxPackedRequests = kMaxBatch - kMaxBatchHeader - kMaxBatchDate;
 constexpr bool is_tick(ByteView batch) { return batch.size() <= kMaxBatchHeader + kMaxBatchDate; }
 
 // Something for a client: the reply to `call`, or a notice if `call` is zero.

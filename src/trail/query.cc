@@ -1,10 +1,11 @@
 #include "trail/query.h"
 
 #include <algorithm>
-#include <cstring>
 #include <map>
+#include <set>
 
 #include "base/error.h"
+#include "trail/gang_members.h"
 
 namespace tidelock::trail {
 namespace {
@@ -33,16 +34,9 @@ void copy_actor(const Json& from, Json& to) {
 // stayed.
 class HistoryBuilder {
  public:
-  explicit HistoryBuilder(const std::string& name) : name_(name) {}
-
-  void on_mark(const Json& mark) {
-    const Progress progress = progress_in(mark);
-    const std::string kind = mark.at("mark");
-    if (!name_.starts_with(progress.prefix)) {
-      throw Error("these files follow only the names that start with {}", progress.prefix);
-    }
+  void on_mark(std::string_view kind, const Progress& progress, WallTime gap_from) {
     if (kind == kGapInChanges && run_) {
-      run_->span.to = std::max(run_->span.to, time_in(mark, "from"));
+      run_->span.to = std::max(run_->span.to, gap_from);
       end_run();
     }
     if (!run_) run_ = Run{{std::max(progress.time, progress.read_at), progress.time}};
@@ -51,6 +45,11 @@ class HistoryBuilder {
     run_->began_listing = run_->began_listing || kind == kListingBegins;
     if (kind != kListingEnds) return;
     for (const Json& line : std::exchange(listed_, {})) add_listed(line);
+    // Without its gang's name, a member's later holders cannot be found. That gang was over before
+    // the listing was.
+    const auto lacks_its_gang = [&](std::size_t index) { return !history_.tenures[index].gang(); };
+    if (std::ranges::any_of(std::exchange(run_->ended_members, {}), lacks_its_gang))
+      history_.unsure.push_back({began(), std::max(progress.time, progress.read_at)});
   }
 
   // A listing can be ahead of the changes around it, or behind them. So what it adds to them counts
@@ -99,6 +98,7 @@ class HistoryBuilder {
     Span span;
     bool began_listing = false;
     bool is_listed = false;
+    std::vector<std::size_t> ended_members;  // Indexes of tenures, since the last listing.
   };
 
   [[nodiscard]] WallTime began() const { return run_ ? run_->span.from : WallTime::max(); }
@@ -108,6 +108,9 @@ class HistoryBuilder {
     seen_[token].push_back(latest_[token] = open_[token] = history_.tenures.size());
     Tenure& tenure = history_.tenures.emplace_back();
     tenure.holder = holder_in(line, is_ticket);
+    const Token replaces = line.value("replaces", token);
+    tenure.first_token = first_tokens_[token] =
+        first_tokens_.try_emplace(replaces, replaces).first->second;
     tenure.from = tenure.surely_from = time_in(line);
     return tenure;
   }
@@ -158,19 +161,82 @@ class HistoryBuilder {
     for (const char* key : {"principal", "host"}) {
       if (kind == "expired" && line.contains(key)) tenure.holder.emplace(key, Json(line[key]));
     }
+    if (run_ && line.contains("in_gang")) run_->ended_members.push_back(open_[token]);
     open_.erase(token);
   }
 
-  const std::string& name_;
   NameHistory history_;
   std::optional<Run> run_;
+  std::map<Token, Token> first_tokens_;
   std::map<Token, std::size_t> latest_;  // The index of each token's last tenure.
   std::map<Token, std::size_t> open_;    // Those that this run has shown, and not their end.
   std::map<Token, std::vector<std::size_t>> seen_;  // All that this run has shown.
   std::vector<Json> listed_;                        // By a listing that has not ended.
 };
 
+std::string quoted(const std::string& name) {
+  return Json(name).dump(-1, ' ', true, Json::error_handler_t::replace);
+}
+
+// The name of a line as quoted() gives it, without the cost of parsing the line.
+std::string_view quoted_name_in(std::string_view line) {
+  constexpr std::string_view kKey = R"("name":")";
+  const std::size_t key = line.find(kKey);
+  if (key == std::string_view::npos) return {};
+  line.remove_prefix(key + kKey.size() - 1);
+  std::size_t end = 1;
+  while (end < line.size() && line[end] != '"') end += line[end] == '\\' ? 2 : 1;
+  return line.substr(0, end + 1);
+}
+
+// Reads all the files once. One of the `others` that the trail does not follow has no tenures.
+std::map<std::string, NameHistory> read_histories(const Path& directory, const std::string& name,
+                                                  std::set<std::string> others) {
+  const std::vector numbers = file_numbers(directory);
+  if (numbers.empty()) throw Error("{} has no files of `tidelock audit`", directory.string());
+  others.insert(name);
+  std::map<std::string, HistoryBuilder, std::less<>> builders;  // By quoted name.
+  for (const std::string& each : others) builders[quoted(each)];
+
+  const auto on_mark = [&](const Json& mark) {
+    const Progress progress = progress_in(mark);
+    if (!name.starts_with(progress.prefix))
+      throw Error("these files follow only the names that start with {}", progress.prefix);
+    const std::string kind = mark.at("mark");
+    const WallTime gap_from = time_in(mark, "from");
+    for (auto& [key, builder] : builders) builder.on_mark(kind, progress, gap_from);
+  };
+  const auto on_line = [&](const std::string& line) {
+    if (line.starts_with(kMarkLine)) return on_mark(Json::parse(line));
+    const auto found = builders.find(quoted_name_in(line));
+    if (found == builders.end()) return;
+    if (line.starts_with(kChangeLine)) found->second.on_change(Json::parse(line));
+    if (line.starts_with(kHolderLine)) found->second.on_holder(Json::parse(line));
+  };
+  std::uint64_t expected = 0;
+  for (const std::uint64_t number : numbers) {
+    if (number != expected) {
+      for (auto& [key, builder] : builders) builder.end_run();
+    }
+    bool is_empty = true;
+    const std::uint64_t torn =
+        read_lines(file_path(directory, number), [&](const std::string& line) {
+          is_empty = false;
+          on_line(line);
+        });
+    expected = is_empty || torn > 0 ? 0 : number + 1;
+  }
+  std::map<std::string, NameHistory> histories;
+  for (const std::string& each : others) histories[each] = builders[quoted(each)].finish();
+  return histories;
+}
+
 }  // namespace
+
+std::optional<std::string> Tenure::gang() const {
+  if (!holder.contains("in_gang") || !holder.contains("value")) return std::nullopt;
+  return holder.at("value").get<std::string>();
+}
 
 Json Tenure::json() const {
   Json all = holder;
@@ -192,33 +258,21 @@ std::vector<Tenure> NameHistory::at(WallTime time) const {
 bool NameHistory::covers(WallTime time) const {
   const auto is_around = [&](Span span) { return span.from < time && time < span.to; };
   const auto is_named = [](const Tenure& tenure) { return tenure.holder.contains("principal"); };
-  return std::ranges::any_of(covered, is_around) && std::ranges::all_of(at(time), is_named);
+  const auto touches = [&](Span span) { return span.from <= time && time <= span.to; };
+  return std::ranges::any_of(covered, is_around) && std::ranges::none_of(unsure, touches) &&
+         std::ranges::all_of(at(time), is_named);
 }
 
 NameHistory history_of(const Path& directory, const std::string& name) {
-  const std::vector numbers = file_numbers(directory);
-  if (numbers.empty()) throw Error("{} has no files of `tidelock audit`", directory.string());
-  const std::string key =
-      "\"name\":" + Json(name).dump(-1, ' ', true, Json::error_handler_t::replace);
-  HistoryBuilder builder(name);
-  const auto on_line = [&](const std::string& line) {
-    if (line.starts_with(kMarkLine)) return builder.on_mark(Json::parse(line));
-    if (::memmem(line.data(), line.size(), key.data(), key.size()) == nullptr) return;
-    if (line.starts_with(kChangeLine)) builder.on_change(Json::parse(line));
-    if (line.starts_with(kHolderLine)) builder.on_holder(Json::parse(line));
-  };
-  std::uint64_t expected = 0;
-  for (const std::uint64_t number : numbers) {
-    if (number != expected) builder.end_run();
-    bool is_empty = true;
-    const std::uint64_t torn =
-        read_lines(file_path(directory, number), [&](const std::string& line) {
-          is_empty = false;
-          on_line(line);
-        });
-    expected = is_empty || torn > 0 ? 0 : number + 1;
+  NameHistory history = std::move(read_histories(directory, name, {}).at(name));
+  std::set<std::string> gangs;
+  for (const Tenure& tenure : history.tenures) {
+    if (const std::optional gang = tenure.gang()) gangs.insert(*gang);
   }
-  return builder.finish();
+  if (gangs.empty()) return history;
+  // This reads the member again, so that all histories are of the same files.
+  const std::map histories = read_histories(directory, name, gangs);
+  return with_gangs_holders(histories.at(name), histories);
 }
 
 }  // namespace tidelock::trail

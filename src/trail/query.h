@@ -1,6 +1,7 @@
 // Reads a trail. It needs no cluster, and a Recorder may be writing meanwhile.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,9 @@ struct Tenure {
   Json ending;     // How it ended, and who revoked it.
   WallTime surely_from;
   WallTime surely_until;
+  Token first_token = 0;  // The earliest that the trail shows of its lease, through transfers.
 
+  [[nodiscard]] std::optional<std::string> gang() const;  // The name of its gang's lease.
   [[nodiscard]] Json json() const;
 };
 
@@ -28,7 +31,8 @@ struct Span {
 
 struct NameHistory {
   std::vector<Tenure> tenures;  // Oldest first.
-  std::vector<Span> covered;    // At these times the name had no other holder.
+  std::vector<Span> covered;    // At these times the name had no other holder,
+  std::vector<Span> unsure;     // except at these, when its gang may have had others.
 
   [[nodiscard]] std::vector<Tenure> at(WallTime time) const;
   // Whether at() has every holder of that time, each with its principal.

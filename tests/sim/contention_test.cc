@@ -114,9 +114,9 @@ TEST(RateOfOneHolder, ItsOwnPlainWritesLeaveItSafeThoughTheRateIsTiny) {
   KNOWN_ISSUE(keeper.worst_standing() < Standing::kLapsed);
 }
 
-bool is_safe_beside_long_writes(nopaxos::ClusterVersion version, Keeper::Renewals renewals) {
+bool is_safe_beside_long_writes(Keeper::Renewals renewals) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
-    Cluster cluster({.seed = seed, .version = version});
+    Cluster cluster({.seed = seed});
     const Keeper keeper(cluster, 100, add_principal(cluster, {.connection_rate = 150}), renewals);
     for (int i = 0; i < 256; ++i) {
       keeper.host().acquire(fmt::format("free/{:0200}", i),
@@ -128,16 +128,12 @@ bool is_safe_beside_long_writes(nopaxos::ClusterVersion version, Keeper::Renewal
   return true;
 }
 
-TEST(RateOfOneHolder, ItsOwnLongWritesLeaveItSafeAtVersion1) {
-  KNOWN_ISSUE(is_safe_beside_long_writes(nopaxos::kVersion1, Keeper::kPlain));
-}
-
 TEST(RateOfOneHolder, ItsOwnLongWritesLeaveItSafeThoughItIsAnOldClient) {
-  KNOWN_ISSUE(is_safe_beside_long_writes(nopaxos::kLatestVersion, Keeper::kPlain));
+  KNOWN_ISSUE(is_safe_beside_long_writes(Keeper::kPlain));
 }
 
 TEST(RateOfOneHolder, WithKeepAlivesItsOwnLongWritesLeaveItSafe) {
-  EXPECT_TRUE(is_safe_beside_long_writes(nopaxos::kLatestVersion, Keeper::kKeepAlives));
+  EXPECT_TRUE(is_safe_beside_long_writes(Keeper::kKeepAlives));
 }
 
 TEST_F(SharedRate, UrgentCallsFromManyAddressesLeaveAHolderSafe) {

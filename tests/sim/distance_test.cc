@@ -57,10 +57,7 @@ TEST(Distance, AFarReplicaFetchesASnapshot) {
 TEST(Distance, AFarReplicaFollowsItsDonorToALaterSnapshot) {
   Plan plan = with_short_log(5, 200ms);
   for (plan.seed = 0; plan.seed < 10; ++plan.seed) {
-    for (const nopaxos::ClusterVersion version : {nopaxos::kVersion1, nopaxos::kLatestVersion}) {
-      plan.version = version;
-      EXPECT_TRUE(a_far_replica_catches_up(plan, 400ms)) << plan.seed << " at version " << version;
-    }
+    EXPECT_TRUE(a_far_replica_catches_up(plan, 400ms)) << plan.seed;
   }
 }
 
@@ -197,24 +194,22 @@ TEST(Distance, AFarReplicaThatIsNotNeededDelaysNoFailover) {
 
 // Each of the leaders measures the long round trips, and then goes on as a follower.
 TEST(Distance, LinksThatAreNearAgainDelayNoFailover) {
-  for (const nopaxos::ClusterVersion version : {nopaxos::kVersion1, nopaxos::kLatestVersion}) {
-    Cluster cluster({.version = version});
-    Trap& far = cluster.world().network.delay(!with_clients(), 100ms);
-    cluster.run_for(5s);
-    for (int leaders = 0; leaders < 3; ++leaders) {
-      ReplicaHost& leader = cluster.leader();
-      leader.pause();
-      run_until_deposed(cluster, leader);
-      leader.resume();
-      cluster.run_for(2s);
-    }
-    far.lift();
-    cluster.run_for(10s);
-    cluster.leader().pause();
-    const TrueTime began = cluster.world().now();
-    ASSERT_TRUE(a_call_ends_in_time(cluster));
-    EXPECT_LT((cluster.world().now() - began) / 1ms, 100) << "at version " << version;
+  Cluster cluster;
+  Trap& far = cluster.world().network.delay(!with_clients(), 100ms);
+  cluster.run_for(5s);
+  for (int leaders = 0; leaders < 3; ++leaders) {
+    ReplicaHost& leader = cluster.leader();
+    leader.pause();
+    run_until_deposed(cluster, leader);
+    leader.resume();
+    cluster.run_for(2s);
   }
+  far.lift();
+  cluster.run_for(10s);
+  cluster.leader().pause();
+  const TrueTime began = cluster.world().now();
+  ASSERT_TRUE(a_call_ends_in_time(cluster));
+  EXPECT_LT((cluster.world().now() - began) / 1ms, 100);
 }
 
 // The others are near each other, so the leader must not allow for all of its own distance.

@@ -1,15 +1,11 @@
 // A call for a gang is busy only if the service met an obstacle, and undoes no other call's work.
 #include "sim/story.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
 
 class GangCalls : public testing::Test {
  protected:
-  explicit GangCalls(nopaxos::ClusterVersion version = nopaxos::kLatestVersion)
-      : cluster({.version = version}) {}
-
   static std::vector<Bytes> members(std::size_t count) {
     std::vector<Bytes> names(count);
     for (std::size_t i = 0; i < count; ++i) names[i] = fmt::format("{}{}", kMemberPrefix, i);
@@ -75,18 +71,6 @@ TEST_F(GangCalls, TheEndOfOnesWaitLeavesTheSameClientsRetryInLine) {
 
 TEST_F(GangCalls, TheEndOfOnesWaitLeavesAnotherClientsRetryInLine) {
   EXPECT_TRUE(retry_keeps_its_turn(cluster.add_client()));
-}
-
-struct GangCallsAtVersion2 : GangCalls {
-  GangCallsAtVersion2() : GangCalls(nopaxos::kVersion2) {}
-};
-
-TEST_F(GangCallsAtVersion2, TheEndOfOnesWaitLeavesTheSameClientsRetryInLine) {
-  EXPECT_TRUE(retry_keeps_its_turn(ada));
-}
-
-TEST_F(GangCallsAtVersion2, AnotherClientsRetryKeepsItsTurn) {
-  KNOWN_ISSUE(retry_keeps_its_turn(cluster.add_client()));
 }
 
 TEST_F(GangCalls, APatientOneWaitsThoughItTookOverFromAnImpatientOne) {

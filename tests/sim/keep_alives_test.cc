@@ -135,21 +135,6 @@ TEST(KeepAlives, KeepAHundredThousandLeasesOfOneClientThroughOutagesOfASecond) {
   }));
 }
 
-TEST(KeepAlives, BeginByThemselvesOnceAnUpgradeIsFinalized) {
-  Cluster cluster({.version = nopaxos::kVersion1});
-  const Keeper keeper(cluster, 500, kDefaultCredential, Keeper::kKeepAlives);
-  const auto calls_in = [&](Duration time) {
-    const std::uint64_t before = keeper.host().calls_begun();
-    cluster.run_for(time);
-    return keeper.host().calls_begun() - before;
-  };
-  EXPECT_GE(calls_in(2s), 2 * 500);
-  ASSERT_FALSE(cluster.leader().set_limits({}));
-  cluster.run_for(client::KeepAlives::kProbeInterval + 2s);
-  EXPECT_LE(calls_in(2s), 2 * 3);
-  EXPECT_EQ(keeper.worst_standing(), Standing::kHeld);
-}
-
 TEST(KeepAlives, OfThousandsOfWaitsDelayNoHandover) {
   Cluster cluster;
   ClientHost& holder = cluster.add_client({.retry_for = 1h});

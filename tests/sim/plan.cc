@@ -126,7 +126,7 @@ Plan Plan::draw(std::uint64_t seed) {
       .names = 1 + random.below(4),
       .think_time = random.one_of<Duration>({10ms, 40ms, 150ms}),
       .ballast = random.chance(0.1) ? 80U : 0U,
-      .version = random.one_of({nopaxos::kVersion1, nopaxos::kLatestVersion}),
+      .version = random.one_of({nopaxos::kLatestVersion}),
       .execution = {.depth = random.one_of<std::size_t>({2, 16, ExecutionPlan().depth}),
                     .thread_share = random.one_of({0.0, 0.3, 1.0}),
                     .thread_delay = random.spread(10us, 3ms)},

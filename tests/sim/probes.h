@@ -19,8 +19,6 @@ inline constexpr auto kProbeNames = std::to_array<std::string_view>({
     "restarted lost",
     "stopped by its disk",
     "loss abandoned",
-    "upgrade finalized",
-    "version 2 is being left",
     "configuration changed",
     "operator trusted the disks",
 

@@ -217,20 +217,6 @@ TEST_F(ReadInAGroupOfThree, GoesToTheOtherFollowerIfTheQuickerOneCannotExecute) 
   EXPECT_EQ(cluster.count(Event::kReadFellBack), 0);
 }
 
-class ReadBeforeFinalize : public UnloggedRead {
- protected:
-  ReadBeforeFinalize() : UnloggedRead({.version = nopaxos::kVersion1}) {}
-};
-
-TEST_F(ReadBeforeFinalize, IsLoggedAndNoServerSendsANewMessage) {
-  const Trap& sent =
-      cluster.trap(carrying<nopaxos::Confirmation>() || carrying<nopaxos::ConfirmRequest>() ||
-                   carrying<nopaxos::ReadBatch>());
-  cluster.run_for(1s);
-  EXPECT_LT(time_of(get_printer()), 2ms);
-  EXPECT_FALSE(sent.sprung());
-}
-
 std::uint64_t slots_saved_in(Cluster& cluster, Duration time) {
   const nopaxos::Slot before = cluster.saved().end();
   cluster.run_for(time);

@@ -25,8 +25,8 @@ bool is_granted_now(Cluster& cluster, const Bytes& name) {
   return cluster.await(cluster.add_client().acquire(name))->as<leases::Granted>() != nullptr;
 }
 
-TEST(Reconfiguration, FinalizingKeepsTheLeaderTheSessionAndEveryLease) {
-  Cluster cluster({.version = nopaxos::kVersion1});
+TEST(Reconfiguration, AChangeKeepsTheLeaderTheSessionAndEveryLease) {
+  Cluster cluster;
   const CallPtr held = cluster.await(cluster.add_client().acquire("printer"));
   ReplicaHost& leader = cluster.leader();
   const NoFailover no_failover(cluster, {nopaxos::Reason::kReconfigured});
@@ -34,52 +34,30 @@ TEST(Reconfiguration, FinalizingKeepsTheLeaderTheSessionAndEveryLease) {
   const TrueTime began = cluster.world().now();
   EXPECT_TRUE(is_granted_now(cluster, "scanner"));
   EXPECT_LT(cluster.world().now() - began, nopaxos::Settings().failure_timeout);
-  run_until_all_have_config(cluster, {1});
+  run_until_all_have_config(cluster, {2});
   EXPECT_EQ(&cluster.leader(), &leader);
   EXPECT_TRUE(still_held(cluster, held));
-  for (const ReplicaHost& host : cluster.replicas()) {
-    EXPECT_FALSE(host.replica().holds_version_1_state());
-  }
-}
-
-TEST(Reconfiguration, AClusterKeepsTheVersionOfItsFirstDisksUntilItIsFinalized) {
-  Cluster cluster({.version = nopaxos::kVersion2});
-  const CallPtr held = cluster.await(cluster.add_client().acquire("printer"));
-  ASSERT_EQ(cluster.leader().set_limits({.max_leases = 1}), std::nullopt);
-  run_until_all_have_config(cluster, {2});
-  ASSERT_EQ(cluster.leader().replica().config().version, nopaxos::kVersion2);
-
-  const NoFailover no_failover(cluster, {nopaxos::Reason::kReconfigured});
-  ASSERT_EQ(cluster.leader().finalize(), std::nullopt);
-  run_until_all_have_config(cluster, {3});
-  EXPECT_EQ(cluster.leader().replica().config().version, nopaxos::kVersion3);
-  EXPECT_TRUE(still_held(cluster, held));
-  EXPECT_FALSE(is_granted_now(cluster, "scanner"));
 }
 
 TEST(Reconfiguration, ALimitOutlivesAnEmptyDiskAndAPowerCutOfAll) {
-  for (const nopaxos::ClusterVersion version :
-       {nopaxos::kVersion1, nopaxos::kVersion2, nopaxos::kVersion3}) {
-    Cluster cluster({.version = version});
-    if (version == nopaxos::kVersion1) cluster.leader().set_limits({});
-    run_until_all_have_config(cluster, {1});
-    ASSERT_EQ(cluster.leader().set_limits({.max_ttl = 24h, .max_leases = 1}), std::nullopt);
-    run_until_all_have_config(cluster, {2});
-    cluster.leader().wipe();
-    cluster.heal();
-    cluster.settle();
-    for (ReplicaHost& host : cluster.replicas()) host.cut_power();
-    cluster.heal();
-    cluster.settle();
-    run_until_all_have_config(cluster, {2});
-    EXPECT_TRUE(is_granted_now(cluster, "printer"));
-    EXPECT_FALSE(is_granted_now(cluster, "scanner"));
-  }
+  Cluster cluster;
+  run_until_all_have_config(cluster, {1});
+  ASSERT_EQ(cluster.leader().set_limits({.max_ttl = 24h, .max_leases = 1}), std::nullopt);
+  run_until_all_have_config(cluster, {2});
+  cluster.leader().wipe();
+  cluster.heal();
+  cluster.settle();
+  for (ReplicaHost& host : cluster.replicas()) host.cut_power();
+  cluster.heal();
+  cluster.settle();
+  run_until_all_have_config(cluster, {2});
+  EXPECT_TRUE(is_granted_now(cluster, "printer"));
+  EXPECT_FALSE(is_granted_now(cluster, "scanner"));
 }
 
 // So it is with a replica of the previous release, which cannot decode the entry.
 TEST(Reconfiguration, AReplicaThatDoesNotTakeTheEntryNeverVotesAgain) {
-  Cluster cluster({.version = nopaxos::kVersion1});
+  Cluster cluster;
   ReplicaHost& old = cluster.follower(0);
   cluster.trap(to(old) && (config_entries() || carrying<nopaxos::SnapshotOffer>()));
   ASSERT_EQ(cluster.leader().set_limits({}), std::nullopt);
@@ -88,19 +66,21 @@ TEST(Reconfiguration, AReplicaThatDoesNotTakeTheEntryNeverVotesAgain) {
   cluster.run_for(2s);
   EXPECT_TRUE(is_granted_now(cluster, "printer"));
   EXPECT_FALSE(votes.sprung());
-  EXPECT_EQ(old.replica().config().version, nopaxos::kVersion1);
+  EXPECT_EQ(old.replica().config().number, nopaxos::ConfigNumber{1});
 }
 
 // The sequencer's window is full, so it cannot stamp the entry's slot until earlier slots are
 // answered. By then the replicas have trimmed those.
 TEST(Reconfiguration, VotesForAnEntryInAnUnstampedSlotSaveTheSlotsBeforeIt) {
-  Cluster cluster({.settings = {.failure_timeout = 1s, .max_unanswered_slots = 2},
-                   .version = nopaxos::kVersion1});
+  Cluster cluster(
+      {.settings = {.failure_timeout = 1s, .max_unanswered_slots = 2, .log_tail_bytes = 0}});
   const NoFailover no_failover(cluster, {nopaxos::Reason::kReconfigured});
   Trap& votes = cluster.trap(carrying<nopaxos::Votes>());
   cluster.run_for(100ms);
   ASSERT_EQ(cluster.leader().set_limits({}), std::nullopt);
-  run_until_all_have_config(cluster, {1});
+  run_until_all_have_config(cluster, {2});
+  for (ReplicaHost& host : cluster.replicas()) std::ignore = host.back_up();
+  cluster.run_for(50ms);
   ASSERT_GT(cluster.leader().status().trimmed, cluster.sequencer().status().stamped);
   votes.lift();
   EXPECT_TRUE(is_granted_now(cluster, "printer"));
@@ -129,8 +109,8 @@ TEST(Reconfiguration, AChangeIsRefusedWithItsReason) {
   EXPECT_EQ(leader.replica().config(), next);
 }
 
-TEST(Reconfiguration, ALeaderUndoesAFinalizeThatOnlyItHad) {
-  Cluster cluster({.version = nopaxos::kVersion1});
+TEST(Reconfiguration, ALeaderUndoesAChangeThatOnlyItHad) {
+  Cluster cluster;
   const CallPtr held = cluster.await(cluster.add_client().acquire("printer"));
   ReplicaHost& leader = cluster.leader();
   const Trap& entries = cluster.trap(config_entries());
@@ -139,13 +119,13 @@ TEST(Reconfiguration, ALeaderUndoesAFinalizeThatOnlyItHad) {
   cluster.trap(touching(leader));
   run_until_deposed(cluster, leader);
   EXPECT_TRUE(is_granted_now(cluster, "scanner"));
-  ASSERT_EQ(leader.replica().config().version, nopaxos::kLatestVersion);
+  ASSERT_EQ(leader.replica().config().number, nopaxos::ConfigNumber{2});
   cluster.heal();
   cluster.settle();
-  EXPECT_EQ(leader.replica().config().version, nopaxos::kVersion1);
+  EXPECT_EQ(leader.replica().config().number, nopaxos::ConfigNumber{1});
 
   ASSERT_EQ(cluster.leader().set_limits({}), std::nullopt);
-  run_until_all_have_config(cluster, {1});
+  run_until_all_have_config(cluster, {2});
   EXPECT_TRUE(still_held(cluster, held));
 }
 

@@ -168,29 +168,6 @@ TEST(Streams, AWatcherOfABusyPrefixSoonLeavesADeadFrontendThatHadACrowd) {
       "the watcher hears", [&] { return watcher.news->ended(); }, 700ms);
 }
 
-TEST(Streams, APullDoesNotRepeatWhatAnOldReadGaveJustAfterFinalize) {
-  Cluster cluster({.version = nopaxos::kVersion1});
-  ClientHost& ada = cluster.add_client();
-  ClientHost& bob = cluster.add_client();
-  cluster.await(bob.acquire("zebra/0", {.ttl = 9min}));
-  ReadRange range{.prefix = "zebra/"};
-  cluster.await(ada.next(range, 0s));  // It now takes the cluster for an old one.
-  ASSERT_FALSE(cluster.leader().set_limits({}));
-  cluster.run_for(200ms);
-
-  // A mirror leaves an idle stream, which pulls, at the watcher's position.
-  Trap& pieces = cluster.trap(carrying<nopaxos::FetchResult>());
-  cluster.await(ada.start_mirror("zebra/"));
-  ada.drop_mirror();
-  ada.stop_waiting();
-  cluster.run_for(10ms);
-
-  cluster.await(bob.acquire("zebra/1", {.ttl = 9min}));
-  EXPECT_EQ(count_records(cluster.await(ada.next(range, 0s))->as<Piece>()->records), 1);
-  pieces.lift();
-  EXPECT_EQ(count_records(cluster.await(ada.next(range, 3s))->as<Piece>()->records), 0);
-}
-
 TEST(Streams, ReadsTakeOverWhileNoPieceArrives) {
   Cluster cluster;
   ClientHost& ada = cluster.add_client();
@@ -488,24 +465,6 @@ TEST(Mirror, IsNotShownWhileItLacksAChangeThatCameDuringItsScan) {
   change.lift();
   cluster.await(loaded);
   EXPECT_EQ(holders_in(*bob.mirror()), 1002);
-}
-
-TEST(Mirror, IsRefusedUntilTheUpgradeIsFinalizedWhileWatchesAndListsGoOn) {
-  Cluster cluster({.version = nopaxos::kVersion1});
-  Parked watcher(cluster, "p");
-  ClientHost& ada = watcher.host;
-  EXPECT_TRUE(leases::needs_finalize(*cluster.await(ada.start_mirror(""))->as<leases::Failed>()));
-  cluster.await(ada.acquire("printer"));
-  EXPECT_EQ(count_records(cluster.await(watcher.news)->as<Piece>()->records), 1);
-  EXPECT_EQ(count_records(cluster.await(ada.list({}))->as<Piece>()->records), 1);
-
-  watcher.news = ada.next(watcher.range);
-  ASSERT_FALSE(cluster.leader().set_limits({}));
-  cluster.run_for(1500ms);
-  cluster.await(ada.acquire("scanner", {.limit = 3}));
-  cluster.run_for(5s);
-  EXPECT_EQ(holders_in(*ada.mirror()), 2);
-  EXPECT_EQ(cluster.sequencer().stats().watchers + cluster.standby().stats().watchers, 2);
 }
 
 TEST(Mirror, LoadsAgainByItselfOnceItsHistoryIsGone) {

@@ -26,9 +26,6 @@ constexpr std::uint64_t kMatrixSeeds = 20;
 constexpr std::uint64_t kMatrixSeeds = 200;
 #endif
 
-// Only the trial of version 2 can fire this probe.
-constexpr const char* kLeavesVersion2 = "version 2 is being left";
-
 TEST(Sweep, EverySeedKeepsEveryPromiseAndEveryProbeFires) {
   const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, 16U);
   Sweep result = sweep(1, seeds_for(cores), cores);
@@ -43,17 +40,7 @@ TEST(Sweep, EverySeedKeepsEveryPromiseAndEveryProbeFires) {
   for (const auto& [seed, violation] : result.violations) {
     ADD_FAILURE() << "tidelock-sim --seed " << seed << " --trace\n" << violation;
   }
-  EXPECT_THAT(result.silent_probes(), testing::ElementsAre(kLeavesVersion2));
-}
-
-TEST(Sweep, EveryPromiseIsKeptAtVersion2AndThroughItsUpgrade) {
-  const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, 4U);
-  const Sweep result = sweep(1, 4 * kMatrixSeeds, cores, 1, std::string(kVersion2Trial));
-  for (const auto& [seed, violation] : result.violations) {
-    ADD_FAILURE() << "tidelock-sim --trial '" << kVersion2Trial << "' --seed " << seed << "\n"
-                  << violation;
-  }
-  EXPECT_THAT(result.silent_probes(), testing::Not(testing::Contains(kLeavesVersion2)));
+  EXPECT_THAT(result.silent_probes(), testing::IsEmpty());
 }
 
 TEST(Sweep, ServiceGoesOnThroughRandomLastingFaults) {

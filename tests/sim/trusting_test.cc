@@ -2,7 +2,6 @@
 #include "sim/trusting.h"
 
 #include "sim/story.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -115,8 +114,8 @@ TEST(TrustDisksInAnyGroup, IsNeededOnlyWhenLostDisksUseUpAllToleratedFailures) {
 }
 
 // Of three disks, one goes back to what `init` wrote, and another reboots. None is lost.
-bool resumes_beside_a_disk_from_before_any_view(nopaxos::ClusterVersion version) {
-  Cluster cluster({.settings = {.group = {3}}, .version = version});
+bool resumes_beside_a_disk_from_before_any_view() {
+  Cluster cluster({.settings = {.group = {3}}});
   World at_first(cluster.world().plan);  // The same seed makes the same disk.
   const ReplicaHost::DiskImage from_init = ReplicaHost(at_first, 0).copy_disk();
   const CallPtr ada = cluster.await(cluster.add_client().acquire("printer", {.ttl = 1h}));
@@ -139,9 +138,8 @@ bool resumes_beside_a_disk_from_before_any_view(nopaxos::ClusterVersion version)
   return resumed;
 }
 
-TEST(TrustDisksInAnyGroup, IsNotNeededAtVersion1ForADiskThatHasBeenInNoView) {
-  ASSERT_TRUE(resumes_beside_a_disk_from_before_any_view(nopaxos::kVersion2));
-  KNOWN_ISSUE(resumes_beside_a_disk_from_before_any_view(nopaxos::kVersion1));
+TEST(TrustDisksInAnyGroup, IsNotNeededForADiskThatHasBeenInNoView) {
+  EXPECT_TRUE(resumes_beside_a_disk_from_before_any_view());
 }
 
 }  // namespace

@@ -17,7 +17,6 @@ Workload::Workload(Cluster& cluster) : world_(cluster.world()), random_(world_.r
     if (i % 2 == 1) clients_.back()->hear_notices();
     think(*clients_.back());
   }
-  if (world_.plan.version == nopaxos::kVersion1) clients_.front()->speak_as_old_client();
   clients_.back()->use_key(leases::kOperator);
   onlookers_.emplace_back(world_, *clients_.front(),
                           leases::Watch{random_.one_of<Bytes>({"", "n0"})});
@@ -53,8 +52,8 @@ void Workload::think(ClientHost& client) {
 }
 
 void Workload::act(ClientHost& client) {
-  if (world_.plan.version >= nopaxos::kVersion2 && random_.chance(0.06)) return gang_up(client);
-  if (world_.plan.version >= nopaxos::kVersion2 && random_.chance(0.12)) {
+  if (random_.chance(0.06)) return gang_up(client);
+  if (random_.chance(0.12)) {
     return random_.chance(0.6) ? pass_on(client) : schedule(client);
   }
   const std::uint64_t roll = random_.below(100);
@@ -195,7 +194,7 @@ Bytes Workload::any_name() { return fmt::format("n{}", random_.below(world_.plan
 
 Wish Workload::any_wish() {
   std::optional<leases::Condition> condition;
-  if (world_.plan.version >= nopaxos::kVersion2 && random_.chance(0.08)) {
+  if (random_.chance(0.08)) {
     if (const client::Holding* holding = any_holding()) {
       condition = leases::Condition{holding->belief().name, holding->belief().token};
     }

@@ -30,6 +30,7 @@ void record(ClusterStatus& status, std::uint8_t index, const ProxyReport& report
 void record(ClusterStatus& /*status*/, std::uint8_t /*index*/, const BackupReport& /*report*/) {}
 void record(ClusterStatus& /*status*/, std::uint8_t /*index*/, const ConfigReport& /*report*/) {}
 void record(ClusterStatus& /*status*/, std::uint8_t /*index*/, const MembersReport& /*report*/) {}
+void record(ClusterStatus& /*status*/, std::uint8_t /*index*/, const TailReport& /*report*/) {}
 
 nopaxos::Node sender_of(const Report& report, std::uint8_t index) {
   if (std::holds_alternative<SequencerReport>(report)) return nopaxos::sequencer_node(index);
@@ -179,7 +180,7 @@ std::optional<net::HostPort> Operator::locate_proxy(std::uint8_t index) {
   return address ? std::optional(net::HostPort::parse(*address)) : std::nullopt;
 }
 
-std::optional<ConfigReport> Operator::ask_about_config(std::uint8_t replica, const Order& order) {
+std::optional<Report> Operator::ask(std::uint8_t replica, const Order& order) {
   port_.send(nopaxos::replica_node(replica), {++number_, order});
   std::optional<Report> answer;
   const Duration patience =
@@ -191,6 +192,11 @@ std::optional<ConfigReport> Operator::ask_about_config(std::uint8_t replica, con
       if (report.number == number_) answer = report.body;
     });
   }
+  return answer;
+}
+
+std::optional<ConfigReport> Operator::ask_about_config(std::uint8_t replica, const Order& order) {
+  const std::optional<Report> answer = ask(replica, order);
   const auto* report = answer ? std::get_if<ConfigReport>(&*answer) : nullptr;
   return report != nullptr ? std::optional(*report) : std::nullopt;
 }

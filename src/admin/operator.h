@@ -43,7 +43,9 @@ class Operator {
   std::optional<nopaxos::MemberList> ask_for_members(Duration for_names = {});
   // Where some sequencer hears that proxy. One of release 0.3.0 does not say.
   std::optional<net::HostPort> locate_proxy(std::uint8_t index);
-  // Sends ReadConfig or ChangeConfig once, just after a survey. Nothing if no answer comes in time.
+  // Sends it once, just after a survey or another answer. Nothing if no answer comes in time.
+  std::optional<Report> ask(std::uint8_t replica, const Order& order);
+  // Likewise, for ReadConfig or ChangeConfig.
   std::optional<ConfigReport> ask_about_config(std::uint8_t replica, const Order& order);
   // All earlier cluster keys are retired, by our file or by a server's word.
   [[nodiscard]] seal::Epoch oldest_key() const { return port_.oldest_key(); }

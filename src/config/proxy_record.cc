@@ -60,6 +60,13 @@ void ProxyRecord::forget(std::uint8_t index) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.index == index; });
 }
 
+void ProxyRecord::copy(std::uint8_t index, const ProxyRecord& other) {
+  forget(index);
+  for (const Entry& entry : other.entries_) {
+    if (entry.index == index) entries_.push_back(entry);
+  }
+}
+
 void ProxyRecord::store_in(nopaxos::MemberList& list) const {
   Bytes& bytes = list.proxy_record();
   for (std::span kept(entries_);; kept = kept.subspan(1)) {

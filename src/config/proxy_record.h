@@ -21,6 +21,8 @@ class ProxyRecord {
   void remove(std::uint8_t index, const Proxy& proxy);
   // For the removal of a proxy whose addresses are not known.
   void forget(std::uint8_t index);
+  // Replaces what it has for this index by what `other` has.
+  void copy(std::uint8_t index, const ProxyRecord& other);
   // The record takes only the room that the list leaves, and drops its oldest entries for that.
   void store_in(nopaxos::MemberList& list) const;
 

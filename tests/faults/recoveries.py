@@ -255,107 +255,6 @@ def record_during_the_wait() -> None:
     verdict("no valid cluster.longest-ttl" in run.stderr, f"init exited {run.returncode} {last_line(run.stderr)}")
 
 
-def last_writes() -> None:
-    """O8: the one disk that is left has logged a revocation and a cordon, but never heard that they were saved."""
-    site = Site(max_ttl="1s")
-    desk, hosts = site.desk, ", ".join(machine.host for machine in site.replicas)
-    site.restart(site.replicas[2:])  # So it follows, and its disk knows of saved writes.
-    survivor = site.replicas[2]
-
-    def write_while_cut_off() -> str:
-        """Gives nothing if a failover has kept the writes from that disk."""
-        name = f"n{os.urandom(8).hex()}"
-        desk.must("add-principal", f"of-{name[:9]}", desk.folder / name, "--read", "printer")
-        desk.must("wait-healthy")
-        shell(f"nft 'add rule inet lab input ip saddr {{ {hosts} }} ip daddr {survivor.host} drop'")
-        desk.must("revoke-principal", f"of-{name[:9]}")
-        desk.must("cordon", name)
-        if within(3, lambda: subprocess.run(["grep", "-rqa", name, survivor.data]).returncode == 0):
-            return name
-        heal()
-        return ""
-    name = need(within(40, write_while_cut_off), "that disk lacks the cordon")
-    survivor.lose_power()
-    heal()
-    keep_only(survivor, site)
-    site.accept_loss()
-    desk.must("confirm-principal", "default")
-    shown, principals = desk.must("get", name, "--json"), desk.must("principals")
-    verdict('"cordon' in shown and "of-n" not in principals, f"{shown} {principals}")
-
-
-def last_writes_elsewhere(tries: int = 6) -> None:
-    """O8: of the two disks that are left, one has logged the cordon, and the other knows of more saved writes."""
-    site = Site(replicas=5, max_ttl="1s")
-    desk, hosts = site.desk, ", ".join(machine.host for machine in site.replicas)
-    site.restart(site.replicas[3:])
-    surer, longer = site.replicas[3:]
-
-    def logs(machine: Machine, name: str) -> bool:
-        return bool(within(3, lambda: subprocess.run(["grep", "-rqa", name, machine.data]).returncode == 0))
-
-    def write_while_cut_off() -> str:
-        """Gives nothing if a failover has kept the cordon from that disk."""
-        name = f"n{os.urandom(8).hex()}"
-        desk.must("wait-healthy")
-        shell(f"nft 'add rule inet lab input ip saddr {{ {hosts} }} ip daddr {longer.host} drop'")
-        for earlier in range(3):  # The other disk must hear that one is saved, and then record that.
-            desk.must("cordon", f"earlier-{earlier}")
-            time.sleep(0.1)
-        surer.stop()
-        desk.must("cordon", name)
-        if logs(longer, name):
-            return name
-        heal()
-        surer.start()
-        return ""
-    name = need(within(40, write_while_cut_off), "that disk lacks the cordon")
-    for machine in site.servers():
-        machine.lose_power()
-        if machine not in (surer, longer):
-            machine.lose_disk()
-    heal()
-    for machine in site.servers():
-        machine.start()
-    # A replica that serves reads learns from the sequencer what is saved, and so may be the source after all.
-    offer = within(40, lambda: "--confirm" in (said := desk.cli("accept-loss").stderr) and said)
-    if tries > 1 and f"those that replica {longer.index} knows" in str(offer):
-        for machine in site.servers():
-            machine.stop()
-        return last_writes_elsewhere(tries - 1)
-    site.accept_loss()
-    desk.must("confirm-principal", "default")
-    shown = desk.must("get", name, "--json")
-    verdict('"cordon' in shown, shown)
-
-
-def deposed_leader() -> None:
-    """O8: the one replica that is left still runs, and as a leader executed an `uncordon` that the others never saved."""
-    site = Site(max_ttl="1s")
-    desk, reason = site.desk, os.urandom(8).hex()
-    desk.must("add-principal", "ops", desk.folder / "ops.key", "--admin", "")
-    (desk.folder / "ops.key").rename(desk.folder / "client.key")
-    desk.must("cordon", "printer")
-    client = tidelock.Client(desk.config)
-    client.cordon("warm-up")
-    time.sleep(1)  # So the leader knows that these are saved.
-    leader = site.replicas[json.loads(desk.must("status", "--json"))["leader"]]
-    others = [machine for machine in site.replicas if machine is not leader]
-    for machine in others:
-        machine.process.send_signal(signal.SIGSTOP)
-    for call in (lambda: client.uncordon("printer"), lambda: client.cordon(reason)):
-        threading.Thread(target=call, daemon=True).start()
-    within(3, lambda: subprocess.run(["grep", "-rqa", reason, leader.data]).returncode == 0)
-    for machine in others + site.sequencers:
-        machine.lose_power()
-        machine.lose_disk()
-        machine.start()
-    site.accept_loss()
-    desk.must("confirm-principal", "ops")
-    shown = desk.must("get", "printer", "--json")
-    verdict('"cordon' in shown, shown)
-
-
 def shared_key_folder() -> None:
     """Replicas with their own configurations and one key make their disks at the same time."""
     failed = 0
@@ -408,8 +307,7 @@ def stopped_backup() -> None:
  "start-over-at-the-desk": start_over_at_the_desk, "record-during-the-wait": record_during_the_wait,
  "start-over-at-a-replica": lambda: start_over_at_a_replica(False), "stale-record": lambda: start_over_at_a_replica(True),
  "edited-for-the-backup": edited_for_the_backup, "lost-raise": lost_raise,
- "deposed-leader": deposed_leader, "shared-key-folder": shared_key_folder,
- "last-writes": last_writes, "last-writes-elsewhere": last_writes_elsewhere,
+ "shared-key-folder": shared_key_folder,
  "kept-limit": kept_limit, "stopped-backup": stopped_backup,
  "many-closed-ports": many_closed_ports, "long-names": long_names, "removed-disk": removed_disk,
  "edited-after-init": edited_after_init, "read-only": read_only}[sys.argv[1]]()

@@ -147,7 +147,12 @@ TEST_F(Attacks, AnAcceptedLossIsObeyedOnlyWithAChallengeThatIsStillUnused) {
 
   const Numbered<Report> first = send(Inquire{}, {});
   const server::AcceptLoss accept{std::get<ReplicaReport>(first.body).status.incarnation,
-                                  {.origin = {std::uint64_t{1} << 60}}};
+                                  {.origin = {std::uint64_t{1} << 60}},
+                                  {},
+                                  false,
+                                  {},
+                                  {},
+                                  /*holds=*/0};
   send(ReadAddresses{}, first.challenge);
   Numbered<Report> latest = send(accept, first.challenge);
   EXPECT_FALSE(obeys(latest));

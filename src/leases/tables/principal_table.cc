@@ -50,6 +50,11 @@ const Account* PrincipalTable::find(PrincipalId id) const {
   return id == principal_of(kOperator) ? &operator_ : nullptr;
 }
 
+const Account* PrincipalTable::find(const Bytes& name) const {
+  const auto found = by_name_.find(name);
+  return found != by_name_.end() ? found->second : nullptr;
+}
+
 Failed PrincipalTable::why_not_in_force(nopaxos::Credential credential) const {
   const auto found = by_id_.find(principal_of(credential));
   if (version_ >= nopaxos::kVersion2 && found != by_id_.end() &&

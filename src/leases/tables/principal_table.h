@@ -54,6 +54,7 @@ class PrincipalTable {
   // Null unless that key is in force.
   [[nodiscard]] const Account* authenticate(nopaxos::Credential credential) const;
   [[nodiscard]] const Account* find(PrincipalId id) const;  // Null if it was removed.
+  [[nodiscard]] const Account* find(const Bytes& name) const;
   [[nodiscard]] Failed why_not_in_force(nopaxos::Credential credential) const;
 
   Result apply(const Administer& request);  // It must be valid and permitted.

@@ -8,6 +8,7 @@
 #include "server/operator_codec.h"
 #include "wire/codec.h"
 #include "wire/limits.h"
+#include "wire/protobuf.h"
 
 namespace tidelock::server {
 namespace {
@@ -122,6 +123,21 @@ TEST(ReportSizes, AnAcceptedLossWithTheLongestMemberListFits) {
   Bytes datagram;
   seal_order(channel, nopaxos::replica_node(0), order, datagram);
   EXPECT_LE(datagram.size(), wire::kMaxDatagram);
+}
+
+TEST(ReportSizes, APieceOfATailOrOfTheHoldsFits) {
+  TailReport piece{.piece = Bytes(kMaxTailPiece, 'p')};
+  GiveHolds give{.piece = piece.piece};
+  Challenge challenge;
+  inflate(piece);
+  inflate(give);
+  inflate(challenge);
+  seal::PeerChannel channel(seal::Keyring::generate(), std::nullopt);
+  Bytes datagram;
+  seal_order(channel, nopaxos::replica_node(0), {{kLargeCount}, give, challenge}, datagram);
+  EXPECT_LE(datagram.size(), wire::kMaxDatagram);
+  EXPECT_LT(wire::protobuf::encode(Numbered<Report>{{kLargeCount}, piece, challenge}).size() + 2,
+            wire::kMaxMessage);
 }
 
 TEST(ReportSizes, TheListOfAllProxiesFitsWithIpv6) {

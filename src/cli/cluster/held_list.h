@@ -1,0 +1,25 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cli/output.h"
+#include "leases/tail.h"
+
+namespace tidelock::cli {
+
+// What `accept-loss` tells the operator of its holds, and of how to end each.
+class HeldList {
+ public:
+  HeldList(std::span<const leases::Tail> tails, const leases::Holds& holds);
+  void add_servers(const std::vector<std::string>& removed) { json_["removed"] = removed; }
+
+  [[nodiscard]] const Json& json() const { return json_; }
+  [[nodiscard]] std::string text() const;  // Empty if nothing is held.
+
+ private:
+  Json json_;
+};
+
+}  // namespace tidelock::cli

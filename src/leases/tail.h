@@ -1,0 +1,65 @@
+// What an accepted loss makes of the writes at the end of the remaining logs.
+//
+// Such a write was either confirmed, or barred and reported as not executed, and only the lost
+// disks knew which. So none is executed, and whatever one mentions is held until an operator
+// decides. See journal/bugs/a-cordon-beyond-the-sync-point.md.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "leases/operations.h"
+#include "protocol/cluster_config.h"
+
+namespace tidelock::leases {
+
+// What one log mentions beyond the state from which the new history begins. Everything else that a
+// write can change ends with the loss. Replicas send it to commands, so its encoding is a format.
+struct Tail {
+  struct Name {  // Of a Cordon or an Uncordon.
+    Bytes name;
+    nopaxos::Credential by;
+    Bytes reason;
+  };
+  std::vector<Name> names;
+  std::vector<Bytes> principals;
+  nopaxos::ClusterConfig saved;                   // The latest that the log proves to be saved,
+  std::optional<nopaxos::ClusterConfig> doubted;  // and the one after that.
+  std::vector<Principal> accounts;                // Of that state. Only its replica gives them.
+};
+
+// Makes a Tail from a log's entries, in their order. It takes room for each mention only once.
+class TailReader {
+ public:
+  explicit TailReader(nopaxos::ClusterConfig saved) : saved_(std::move(saved)) {}
+
+  void read(const nopaxos::Request& request);
+  void read(const nopaxos::ClusterConfig& config);
+  [[nodiscard]] Tail tail() const;
+
+ private:
+  std::map<std::pair<Bytes, nopaxos::Credential>, Bytes> reasons_;
+  std::set<Bytes> principals_;
+  nopaxos::ClusterConfig saved_;
+  std::optional<nopaxos::ClusterConfig> doubted_;
+};
+
+// What the first snapshot of the new history imposes. Its encoding is a format too.
+struct Holds {
+  std::vector<Cordon> cordons;    // The operator's. Each has the reason that a tail gave, if any.
+  std::vector<Bytes> principals;  // Each gets no rights, and a key that nobody has.
+  Serial serial = 0;              // For those keys: a fresh_serial().
+  // The highest version and TTL ceiling, and the lowest of each limit, that may have been in force.
+  nopaxos::ClusterConfig config;
+};
+
+// The configurations that may have been the last to be saved. The first is known to be saved.
+[[nodiscard]] std::vector<nopaxos::ClusterConfig> possible_configs(std::span<const Tail> tails);
+// `tails` are of one history, and the first is that of the replica which makes the snapshot.
+[[nodiscard]] Holds holds_for(std::span<const Tail> tails, Serial serial);
+
+}  // namespace tidelock::leases

@@ -1,0 +1,150 @@
+#include "server/replica/loss_orders.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "server/process/log.h"
+#include "storage/checksum.h"
+#include "wire/codec.h"
+
+namespace tidelock::server {
+namespace {
+
+using nopaxos::Slot;
+
+// So that each order is answered soon, however long the tail is.
+constexpr std::uint64_t kSlotsReadPerOrder = 4096;
+
+void for_each_request(const nopaxos::Entry& entry, const auto& use) {
+  const auto* stamped = std::get_if<nopaxos::Stamped>(&entry);
+  if (stamped == nullptr) return;
+  wire::Cursor batch(stamped->batch);
+  nopaxos::BatchHeader header;
+  wire::get(batch, header);
+  wire::decode_each<nopaxos::Request>(batch.rest(), use);
+}
+
+// The state has all the saved writes up to here. A leader's may have unsaved ones too.
+Slot applied(const nopaxos::ReplicaStatus& status) {
+  return std::max(std::min(status.executed, status.standing.sync_point), status.trimmed);
+}
+
+}  // namespace
+
+LossOrders::LossOrders(nopaxos::ReplicaIndex self, nopaxos::Replica& replica,
+                       const leases::LeaseMachine& machine, const leases::Limits& in_file,
+                       std::function<void()> stop_machine)
+    : self_(self),
+      replica_(replica),
+      machine_(machine),
+      in_file_(in_file),
+      stop_machine_(std::move(stop_machine)) {}
+
+void LossOrders::obey(const AcceptLoss& order, Instant now) {
+  const nopaxos::ReplicaStatus before = replica_.status();
+  const Slot origin = order.loss.origin;
+  if (order.incarnation != before.incarnation) return;
+  if (!order.holds) {
+    if (std::exchange(refused_, origin) == origin) return;
+    return log::warn("accept-loss refused", {{"why", "its release would drop confirmed writes"},
+                                             {"advice", "run that of this replica's release"}});
+  }
+  stop_machine_();
+  if (order.majority_ready) return begin_history(order);
+  const bool is_repeated = is_under_way(origin);
+  replica_.accept_loss(order.loss, now);
+  if (is_repeated || replica_.status().entering != origin) return;
+  attempt_ = {.origin = origin, .is_source = order.loss.source == self_};
+  longest_ttl_ = longest_known_ttl();
+  log::warn("an operator accepts the loss of saved writes",
+            {{"tokens_above", origin.value}, {"grants_after_ms", order.grants_from.count()}});
+}
+
+TailReport LossOrders::obey(const ReadTail& order) {
+  if (!is_under_way(order.origin)) return {};
+  if (!attempt_.tail) read_tail(order.after);
+  if (const std::optional<Bytes>& tail = attempt_.tail) {
+    return {tail->size(), tail->substr(std::min(order.offset, tail->size()), kMaxTailPiece)};
+  }
+  if (!attempt_.reader) return {.progress = replica_.status().executed};
+  return {.progress = attempt_.read,
+          .damaged = replica_.log().last_damaged() == attempt_.read.next()};
+}
+
+TailReport LossOrders::obey(const GiveHolds& order) {
+  if (!is_under_way(order.origin)) return {};
+  if (order.offset == attempt_.holds.size()) attempt_.holds += order.piece;
+  return {.holds_size = attempt_.holds.size()};
+}
+
+bool LossOrders::is_under_way(Slot origin) const {
+  return origin != Slot{} && attempt_.origin == origin && replica_.status().entering == origin;
+}
+
+void LossOrders::begin_history(const AcceptLoss& order) {
+  if (!is_under_way(order.loss.origin) || storage::checksum(attempt_.holds, 0) != order.holds)
+    return;
+  const std::optional holds = wire::decode<leases::Holds>(attempt_.holds);
+  if (!holds) return;
+  leases::Limits limits = in_file_;
+  limits.counts_from = order.loss.origin.value;
+  limits.grants_from = order.grants_from;
+  // This disk may be from before the last change of the members, or even before the upgrade.
+  nopaxos::ClusterConfig config = holds->config;
+  if (order.members.group.has_changed()) {
+    if (config.version == nopaxos::kVersion1) {
+      config = leases::first_config(limits);
+      config.version = nopaxos::kVersion2;  // The change proves no later one.
+    }
+    config.members = order.members;
+  }
+  replica_.begin_history(order.loss.origin,
+                         machine_.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept,
+                                                     order.ended_ttl, config, &*holds));
+}
+
+// Entries are read, and not executed, since one may be the request that crashes the state machine.
+// If that has halted the source, its tail begins there, and may have left memory.
+void LossOrders::read_tail(Slot after) {
+  const nopaxos::ReplicaStatus status = replica_.status();
+  const bool is_executing = status.executed < status.standing.sync_point && !status.halted;
+  if (attempt_.is_source && (is_executing || status.rebuilding)) return;
+  if (!attempt_.reader) {
+    attempt_.read = attempt_.is_source ? applied(status) : std::max(after, status.trimmed);
+    attempt_.reader.emplace(replica_.saved_config());
+  }
+  leases::TailReader& reader = *attempt_.reader;
+  const Slot last = std::min(status.end, attempt_.read + kSlotsReadPerOrder);
+  for (; attempt_.read < last; ++attempt_.read) {
+    const nopaxos::Entry* entry = replica_.log().recall(attempt_.read.next());
+    if (entry == nullptr) return;
+    if (const nopaxos::ClusterConfig* config = config_in(*entry)) reader.read(*config);
+    for_each_request(*entry, [&](const nopaxos::Request& request) { reader.read(request); });
+  }
+  if (attempt_.read < status.end) return;
+  leases::Tail tail = reader.tail();
+  if (attempt_.is_source) {
+    stop_machine_();
+    tail.accounts = machine_.principals();
+  }
+  attempt_.tail = wire::encode(tail);
+}
+
+// A leader may have answered the entries that this replica has only logged.
+leases::Millis LossOrders::longest_known_ttl() const {
+  leases::Millis longest = machine_.longest_ttl();
+  const leases::Millis ceiling =
+      leases::logged_limits(replica_.config()).value_or(machine_.limits()).ttl_ceiling;
+  const nopaxos::ReplicaStatus status = replica_.status();
+  for (Slot slot = applied(status).next(); slot <= status.end; ++slot) {
+    const nopaxos::LoggedEntry* logged = replica_.logged(slot);
+    // It is on disk only, so the state machine is far behind.
+    if (logged == nullptr) return std::max(longest, ceiling);
+    for_each_request(logged->entry, [&](const nopaxos::Request& request) {
+      longest = std::max(longest, machine_.ttl_asked_by(request.body, ceiling));
+    });
+  }
+  return longest;
+}
+
+}  // namespace tidelock::server

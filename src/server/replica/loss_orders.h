@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "leases/machine/lease_machine.h"
+#include "leases/tail.h"
+#include "nopaxos/replica/replica.h"
+#include "server/reports.h"
+
+namespace tidelock::server {
+
+// What a replica does for `tidelock accept-loss`. It leaves its view, and reports its log's tail.
+// The source is then given the holds for all the tails, and makes the new history's first snapshot.
+class LossOrders {
+ public:
+  // After `stop_machine` returns, no other thread may use the machine until the next turn.
+  LossOrders(nopaxos::ReplicaIndex self, nopaxos::Replica& replica,
+             const leases::LeaseMachine& machine, const leases::Limits& in_file,
+             std::function<void()> stop_machine);
+
+  void obey(const AcceptLoss& order, Instant now);
+  [[nodiscard]] TailReport obey(const ReadTail& order);
+  [[nodiscard]] TailReport obey(const GiveHolds& order);
+  [[nodiscard]] leases::Millis longest_ttl() const { return longest_ttl_; }  // See ReplicaReport.
+
+ private:
+  // What it keeps for the order that it has taken.
+  struct Attempt {
+    nopaxos::Slot origin;
+    bool is_source = false;
+    std::optional<leases::TailReader> reader;
+    nopaxos::Slot read;  // The reader has had the entries up to here.
+    std::optional<Bytes> tail;
+    Bytes holds;
+  };
+
+  [[nodiscard]] bool is_under_way(nopaxos::Slot origin) const;
+  void begin_history(const AcceptLoss& order);
+  void read_tail(nopaxos::Slot after);
+  [[nodiscard]] leases::Millis longest_known_ttl() const;
+
+  nopaxos::ReplicaIndex self_;
+  nopaxos::Replica& replica_;
+  const leases::LeaseMachine& machine_;
+  const leases::Limits& in_file_;
+  std::function<void()> stop_machine_;
+  Attempt attempt_;
+  leases::Millis longest_ttl_{};
+  nopaxos::Slot refused_;  // The origin of the last order that it has logged as refused.
+};
+
+}  // namespace tidelock::server

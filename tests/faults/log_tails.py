@@ -1,0 +1,271 @@
+"""B8, B15, M4, O8: `accept-loss` executes no write from the end of a remaining log, and holds whatever one mentions."""
+import dataclasses
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+
+from lab import BINARY, ROOT, finish, heal, last_line, need, shell, tidelock, verdict, within
+from separate_files import Machine, Site
+
+HELD = "held by accept-loss"
+
+
+def fresh_name() -> str:
+    return f"n{os.urandom(8).hex()}"
+
+
+def has_logged(machine: Machine, text: str) -> bool:
+    return bool(within(3, lambda: subprocess.run(["grep", "-rqa", text, machine.data]).returncode == 0))
+
+
+def drop(senders: list[Machine], receivers: list[Machine]) -> None:
+    sources, targets = (", ".join(machine.host for machine in side) for side in (senders, receivers))
+    shell(f"nft 'add rule inet lab input ip saddr {{ {sources} }} ip daddr {{ {targets} }} drop'")
+
+
+def cut_power(site: Site, keeping: list[Machine], sparing: Machine | None = None) -> None:
+    """Only the disks of `keeping` are left, and only the process of `sparing`."""
+    struck = [machine for machine in site.servers() if machine is not sparing]
+    for machine in struck:
+        machine.process.kill()
+    for machine in struck:
+        machine.lose_power()
+        if machine not in keeping:
+            machine.lose_disk()
+    heal()
+    for machine in struck:
+        machine.start()
+
+
+def cordon_unheard(site: Site, machine: Machine, first: Callable[[str], object] = lambda name: None,
+                   meanwhile: Callable[[str], object] = lambda name: None) -> str:
+    """Cordons a name while `machine` hears the sequencer, but no replica: so it logs that, and does not know it to be saved."""
+    def attempt() -> str:
+        name = fresh_name()
+        first(name)
+        site.desk.must("wait-healthy")
+        drop(site.replicas, [machine])
+        meanwhile(name)
+        site.desk.must("cordon", name)
+        if has_logged(machine, name):
+            return name
+        heal()  # A failover has kept the writes from that disk.
+        return ""
+    return str(need(within(40, attempt), "that disk lacks the cordon"))
+
+
+def offer(desk: Machine) -> str:
+    return str(need(within(40, lambda: "--confirm" in (said := desk.cli("accept-loss").stderr) and said), "no offer"))
+
+
+def accept_loss(desk: Machine) -> str:
+    """Gives what the command lists, once the key of `desk` works again."""
+    def attempt() -> subprocess.CompletedProcess[str] | None:
+        run = desk.cli("accept-loss", "--confirm", re.findall(r"--confirm (\w+)", offer(desk))[0])
+        return run if run.returncode in (0, 4) else None
+    listed = need(within(40, attempt), "the loss was not accepted").stderr
+    desk.must("confirm-principal", "default")
+    return listed
+
+
+def is_held(desk: Machine, name: str, listed: str) -> bool:
+    return HELD in desk.must("get", name, "--json") and f'"{name}"' in listed
+
+
+def follower() -> None:
+    """The one disk that is left has logged confirmed writes, but never heard that they were saved."""
+    site = Site(max_ttl="1s")
+    desk, survivor = site.desk, site.replicas[2]
+    site.restart([survivor])  # So it follows, and its disk knows of saved writes.
+
+    def principals_for(name: str) -> list[str]:
+        return [f"{fate}-{name[:9]}" for fate in ("revoked", "rotated", "narrowed")]
+
+    def add(name: str) -> None:
+        for principal in principals_for(name):
+            desk.must("add-principal", principal, desk.folder / principal, "--read", "printer", "--read", "other")
+        time.sleep(0.5)
+
+    def restrict(name: str) -> None:
+        revoked, rotated, narrowed = principals_for(name)
+        desk.must("revoke-principal", revoked)
+        desk.must("rotate-principal", rotated, desk.folder / f"new-{rotated}", "--grace", "0s")
+        desk.must("set-principal", narrowed, "--drop", "printer")
+    name = cordon_unheard(site, survivor, add, restrict)
+    cut_power(site, [survivor])
+    listed = accept_loss(desk)
+
+    def works(key: str) -> bool:
+        return desk.persist("get", "printer", "--key", desk.folder / key).returncode == 0
+    principals = principals_for(name)
+    for principal in principals:
+        desk.cli("confirm-principal", principal)
+    revived = [principal for principal in principals if works(principal)]
+    if revived:
+        verdict(False, f"these keys work again: {revived}")
+    if "principals lose" in listed:  # Otherwise the disk had learned from the sequencer that the writes were saved.
+        desk.must("set-principal", principals[1], "--read", "printer")
+        if works(principals[1]):
+            verdict(False, "the leaked key works with the new rights")
+    desk.must("write-principal-key", principals[1], desk.folder / "reissued")
+    shown = desk.must("get", name, "--json")
+    verdict('"cordon' in shown and works("reissued"), f"{shown} {listed}")
+
+
+def elsewhere(tries: int = 6) -> None:
+    """Of the two disks that are left, one has logged a confirmed cordon, and the other knows of more saved writes."""
+    site = Site(replicas=5, max_ttl="1s")
+    desk = site.desk
+    site.restart(site.replicas[3:])
+    surer, longer = site.replicas[3:]
+
+    def revive(_: str) -> None:
+        if surer.process.poll() is not None:
+            surer.start()
+
+    def get_ahead(_: str) -> None:
+        for earlier in range(3):  # The other disk must hear that one is saved, and then record that.
+            desk.must("cordon", f"earlier-{earlier}")
+            time.sleep(0.1)
+        surer.stop()
+    name = cordon_unheard(site, longer, revive, get_ahead)
+    cut_power(site, [surer, longer])
+    # A replica that serves reads learns from the sequencer what is saved, and so may be the source after all.
+    if f"those that replica {longer.index} knows" in offer(desk) and tries > 1:
+        for machine in site.servers():
+            machine.stop()
+        return elsewhere(tries - 1)
+    accept_loss(desk)
+    shown = desk.must("get", name, "--json")
+    verdict('"cordon' in shown, shown)
+
+
+def deposed_leader() -> None:
+    """The one replica that is left still runs. As a leader it executed writes that were then reported as not executed."""
+    site = Site(max_ttl="1s")
+    desk, lifted, imposed = site.desk, fresh_name(), fresh_name()
+    desk.must("set-principal", "default", "--admin", "")
+    client = tidelock.Client(dataclasses.replace(tidelock.Config.load(desk.config), retry_for=1, resolve_for=30))
+    desk.must("cordon", lifted)
+    client.cordon("warm-up")
+    time.sleep(1)  # So the leader knows that these are saved.
+    desk.must("wait-healthy")
+    leader = site.replicas[json.loads(desk.must("status", "--json"))["leader"]]
+    others = [machine for machine in site.replicas if machine is not leader]
+    outcomes: list[object] = []
+
+    def call(write, name: str) -> None:
+        try:
+            outcomes.append(write(name))
+        except tidelock.Error as error:
+            outcomes.append(error)
+
+    # The writes reach the leader alone. The others are paused, so they elect nobody meanwhile.
+    for machine in others:
+        machine.process.send_signal(signal.SIGSTOP)
+    drop([leader, *site.sequencers], others)
+    callers = [threading.Thread(target=call, args=each) for each in ((client.uncordon, lifted), (client.cordon, imposed))]
+    for caller in callers:
+        caller.start()
+    time.sleep(1.5)  # By then the client only asks what became of its writes.
+    need(has_logged(leader, imposed), "the leader lacks the cordon")
+    for machine in site.sequencers:  # They forget the requests.
+        machine.stop()
+    heal()
+    drop([leader], others + site.sequencers)
+    drop(others + site.sequencers, [leader])
+    for machine in site.sequencers:
+        machine.start()
+    for machine in others:
+        machine.process.send_signal(signal.SIGCONT)
+    for caller in callers:
+        caller.join()
+    need(all(isinstance(outcome, tidelock.errors.NotExecutedError) for outcome in outcomes), f"the calls ended as {outcomes}")
+
+    cut_power(site, [leader], sparing=leader)
+    listed = accept_loss(desk)
+    held = [is_held(desk, name, listed) for name in (lifted, imposed)]
+    verdict(all(held), f"the names of the refused uncordon and cordon have the operator's cordon, and are listed: {held}")
+
+
+def removed_proxy() -> None:
+    """The power fails just after a removal, and the operator who recovers has a file from before it."""
+    site = Site(proxies=2, max_ttl="1s")
+    stale, old = Machine().copy_from(site.desk), site.proxies.pop()
+    old.lose_power()
+    site.desk.must("remove-proxy", 1)
+    cut_power(site, site.replicas[1:])  # One of any two disks has what was confirmed.
+    accept_loss(stale)
+    old.start()
+    exits = within(10, lambda: old.process.poll() is not None)
+    verdict(exits and list(stale.members("proxy")) == [0], f"the removed proxy exits: {exits}")
+
+
+def lowered_limit() -> None:
+    """The power fails just after a change of a limit."""
+    site = Site(max_ttl="1s")
+    site.desk.must("set-limit", "max_leases", 5000)
+    cut_power(site, site.replicas[1:])  # One of any two disks has what was confirmed.
+    accept_loss(site.desk)
+    limits = site.desk.must("limits", "--json")
+    verdict('"max_leases":5000,' in limits, limits)
+
+
+def long_and_on_disk() -> None:
+    """`halt_at_slot` makes a tail of saved writes, which have left memory and need many datagrams."""
+    site = Site(max_ttl="1s")
+    desk = site.desk
+    desk.must("set-principal", "default", "--admin", "")
+    time.sleep(0.5)
+    halt_at = max(int(slot) for slot in re.findall(r'"end":(\d+)', desk.must("status", "--json"))) + 1
+    client, names = tidelock.Client(desk.config), [f"{index:0250}" for index in range(300)]
+    for name in names:
+        client.cordon(name)
+    time.sleep(0.5)
+    for machine in site.servers():
+        machine.stop()
+    for machine in site.replicas:
+        machine.edit("[tuning]\n", f"[tuning]\nhalt_at_slot = {halt_at}\nresident_log_bytes = 0\n")
+    for machine in site.servers():
+        machine.start()
+    listed = accept_loss(desk)
+    shown = desk.must("list", "--json")
+    missing = [name for name in names if name not in listed or name not in shown]
+    verdict(not missing and shown.count(HELD) == len(names), f"{len(missing)} of {len(names)} cordons are missing")
+
+
+def earlier_release() -> None:
+    """Neither a replica nor a command of 0.4.0 knows of tails. But such a replica can read the first snapshot."""
+    old = ROOT / "build-released-0.4.0/build/tidelock"
+    if not old.exists():
+        finish(77, "skipped: run tests/released/build --release 0.4.0 tidelock")
+    site = Site(max_ttl="1s", program=old)
+    desk, survivor = site.desk, site.replicas[2]
+    site.restart([survivor])
+    survivor.program = old
+    name = cordon_unheard(site, survivor)
+    cut_power(site, [survivor])
+    advice = "replica 2 runs an earlier release"
+    refused = within(30, lambda: advice in desk.cli("accept-loss").stderr)
+    survivor.stop(signal.SIGTERM)
+    survivor.program = BINARY
+    survivor.start()
+    old_desk = Machine(program=old).copy_from(desk)
+    run = old_desk.cli("accept-loss", "--confirm", re.findall(r"--confirm (\w+)", offer(old_desk))[0])
+    ignored = run.returncode == 1 and survivor.says("accept-loss refused", 1)
+    if not ignored:
+        verdict(False, f"the old command exited {run.returncode} {last_line(run.stderr)}")
+    accept_loss(desk)
+    survivor.stop(signal.SIGTERM)  # Only replicas of 0.4.0 are left to answer.
+    shown = desk.must("get", name, "--json")
+    verdict(refused and '"cordon' in shown, f"refused beside the old replica: {refused}; {shown}")
+
+
+{"follower": follower, "elsewhere": elsewhere, "deposed-leader": deposed_leader, "removed-proxy": removed_proxy,
+ "lowered-limit": lowered_limit, "long-and-on-disk": long_and_on_disk, "earlier-release": earlier_release}[sys.argv[1]]()

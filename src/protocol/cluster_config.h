@@ -14,12 +14,14 @@
 namespace tidelock::nopaxos {
 
 // Names a set of formats, messages and lease rules. A server uses none beyond its cluster's
-// version, which only `tidelock upgrade finalize` raises.
+// version, which `tidelock upgrade finalize` raises.
 using ClusterVersion = std::uint32_t;
 inline constexpr ClusterVersion kVersion1 = 1;  // Its log has no ClusterConfig.
 inline constexpr ClusterVersion kVersion2 = 2;
 inline constexpr ClusterVersion kVersion3 = 3;
 inline constexpr ClusterVersion kLatestVersion = kVersion3;
+// The log of an earlier version is only replayed. Its first new view lifts it to this one.
+inline constexpr ClusterVersion kOldestServedVersion = kVersion3;
 
 using ConfigNumber = Ordinal<struct ConfigNumberTag>;
 

@@ -158,8 +158,7 @@ class Journal {
   // `keep`. If `keep` is beyond the last entry, a snapshot covers it, and all older entries go.
   virtual WriteNumber write(const Standing& standing, Slot keep,
                             std::span<const LoggedEntry* const> entries) = 0;
-  // Later writes say that the disk is parked, unless `vouchers` is empty. Only from cluster
-  // version 2 on.
+  // Later writes say that the disk is parked, unless `vouchers` is empty.
   virtual void set_vouchers(const ReplicaSet& vouchers) = 0;
   // The latest write that has reached the disk; lower than any that write() will return.
   [[nodiscard]] virtual WriteNumber synced() const = 0;

@@ -281,7 +281,7 @@ struct LinkCheck {
   Incarnation incarnation;
 };
 
-// ---- From cluster version 2 on
+// ---- Fingerprints, members, round trips and parked disks
 
 // Replica to replicas: what the state machine's running check gave on executing the log at `mark`.
 struct StateFingerprint {

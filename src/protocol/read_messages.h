@@ -1,4 +1,4 @@
-// Reads that bypass the log, from cluster version 2 on. See docs/reads.md.
+// Reads that bypass the log. See docs/reads.md.
 #pragma once
 
 #include <cstddef>
@@ -27,8 +27,8 @@ struct ConfirmRequest {
 };
 
 // Replica to sequencer: "after I heard that clock, I could still vote in this view and session."
-// A leader also sends one unasked, with no clock, to say that the cluster's version has these
-// messages.
+// A leader also sends one unasked, with no clock. A sequencer of release 0.4.0 logs all reads, and
+// dates no batch, until it has had one.
 struct Confirmation {
   View view;
   SessionNumber session;

@@ -1,4 +1,4 @@
-// The messages of streams, from cluster version 2 on. One request draws many datagrams, and none
+// The messages of streams. One request draws many datagrams, and none
 // passes through the log. Only the state machine and the frontends look into queries and pieces.
 // See docs/streams.md.
 //

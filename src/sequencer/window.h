@@ -27,7 +27,7 @@ class Window {
   }
   void note_answered(std::size_t batch_bytes) { answered_bytes_ += batch_bytes; }
 
-  void advance(bool may_widen, Instant now) {
+  void advance(Instant now) {
     if (const Duration took = std::exchange(new_save_, 0ns); took > 0ns) {
       pause_ = std::max(pause_, std::min(took, now - std::exchange(saved_at_, now)));
     }
@@ -46,7 +46,7 @@ class Window {
     const std::uint64_t slots = std::exchange(answered_bytes_, 0) / kMaxBatch * held / period;
     // The better of two periods, so that one stall does not narrow the window for the backlog.
     const std::uint64_t wanted = std::max(slots, std::exchange(slots_before_, slots));
-    const std::uint64_t factor = may_widen ? std::min<std::uint64_t>(wanted, most_) / least_ : 1;
+    const std::uint64_t factor = std::min<std::uint64_t>(wanted, most_) / least_;
     factor_ = std::clamp<std::uint64_t>(factor, 1, kMaxWindowFactor);
   }
 

@@ -11,10 +11,10 @@ namespace tidelock::server {
 using Charter = storage::ClusterId;
 
 // Of the cluster's id, the size of its group and its limits. It is used while the files decide
-// those: at cluster version 1, and until a new cluster has saved its first entry.
+// those: for state of cluster version 1, and until a new cluster has saved its first entry.
 [[nodiscard]] Charter charter_of(const config::Config& config);
-// Of what never changes. It is used once the log has a ClusterConfig. Servers that know only
-// version 1 ignore messages that carry it.
+// Of what never changes. It is used once the log has a ClusterConfig. Servers of release
+// 0.2.0 ignore messages that carry it.
 [[nodiscard]] Charter identity_of(const config::Config& config);
 // Whether a server that reports `used` agrees with `config`.
 [[nodiscard]] bool agrees_with(Charter used, const config::Config& config);
@@ -29,7 +29,7 @@ void require_predecessor_of(const seal::RoleKeys& keyring, const config::Config&
 
 inline constexpr std::string_view kCharterRule =
     "cluster_id, the number of replicas and [predecessor] must be the same on all servers, and as "
-    "they were at `tidelock init`; so must [limits], until a new cluster has started or an upgrade "
-    "is finalized";
+    "they were at `tidelock init`; so must [limits], until a new cluster has started or one of "
+    "release 0.2.0 has been lifted";
 
 }  // namespace tidelock::server

@@ -9,6 +9,9 @@ namespace tidelock::server {
 // State of cluster version 1 is right only under the limits in the charter. So a replica that holds
 // any sends the charter, and only servers with the same limits hear it. Once it holds none, it
 // sends the identity. Servers without a log follow the first that they hear do so.
+//
+// A sequencer runs no request, so such a replica sends it the identity from the start. One of
+// release 0.2.0 ignores that, and so never gets a session.
 class CharterInUse {
  public:
   explicit CharterInUse(const config::Config& config)
@@ -28,6 +31,9 @@ class CharterInUse {
 
   [[nodiscard]] bool is_identity() const { return config_is_logged_ && !holds_version_1_state_; }
   [[nodiscard]] Charter get() const { return is_identity() ? identity_ : charter_; }
+  [[nodiscard]] Charter for_peer(nopaxos::Role role) const {
+    return holds_version_1_state_ && role != nopaxos::Role::kReplica ? identity_ : get();
+  }
 
  private:
   Charter charter_;

@@ -99,7 +99,7 @@ class Site:
     """Running and healthy. `desk` is the operator's machine."""
 
     def __init__(self, replicas: int = 3, proxies: int = 0, spares: int = 0, max_ttl: str = "10m", program: Path = BINARY,
-                 keys_by: Path | None = None) -> None:
+                 keys_by: Path | None = None, desk_program: Path = BINARY) -> None:
         """`keys_by` is the program of the first `init`, if that is another."""
         self.replicas, self.sequencers, self.proxies, self.spares = (
             [Machine(role, index, program) for index in range(count)]
@@ -121,7 +121,7 @@ class Site:
         first.program = program
         first.config.write_text(text)
         shutil.rmtree(first.folder / "unused")
-        self.desk = Machine().copy_from(first)
+        self.desk = Machine(program=desk_program).copy_from(first)
         for each in self.replicas[1:]:
             each.copy_from(first).must("init", "--replica", each.index)
         for each in self.servers():

@@ -10,10 +10,15 @@ namespace {
 
 class Reconfiguring : public Losing {
  protected:
-  // As if the previous release had made the cluster, and every server had since been upgraded.
-  void start_at_version_1() {
+  // Until each replica has a new snapshot, it needs the limits in its file.
+  void lift_from_version_1() {
     init_at_version_1(file, config);
     start();
+    cluster->await([](const ClusterStatus& now) {
+      return std::ranges::all_of(now.replicas, [](const auto& replica) {
+        return replica && replica->config.durable != nopaxos::ConfigNumber{};
+      });
+    });
   }
 
   void restart_each_server() {
@@ -41,31 +46,28 @@ class Reconfiguring : public Losing {
   }
 };
 
-TEST_F(Reconfiguring, FinalizeNamesASilentServerAndThenTurnsOnTheNewVersion) {
-  start_at_version_1();
-  ASSERT_THAT(tidelock("acquire held --ttl 10m"), Exits(0, ""));
-  EXPECT_THAT(tidelock("set-limit max_leases 5"), Exits(1, "tidelock upgrade finalize"));
-  EXPECT_EQ(back_up("before"), "tidelock backup 7");
-  stop({3});
-  EXPECT_THAT(tidelock("upgrade finalize"), Exits(1, "replica 3 is silent"));
-  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 1 of 3; rolling"));
-  run({3});
-  await_health();
-
-  EXPECT_THAT(tidelock("upgrade finalize"), Exits(0, "is now finalized"));
+TEST_F(Reconfiguring, ALiftedClusterNeedsNoFinalize) {
+  lift_from_version_1();
   EXPECT_THAT(tidelock("upgrade finalize"), Exits(0, "was already finalized"));
-  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 3 of 3; finalized"));
   EXPECT_THAT(tidelock("set-limit max_leases 5"), Exits(0, "max_leases is now 5"));
-  EXPECT_EQ(back_up("after"), "tidelock backup 9");
-  EXPECT_EQ(client->get("held").wait()->holder_count, 1);
+  EXPECT_EQ(back_up("backup"), "tidelock backup 9");
+}
+
+TEST_F(Reconfiguring, NewDisksUnderTheKeysOfVersion1BeginAtTheLatestVersion) {
+  create_config(file, config);
+  create_cluster_key(config, seal::Roles::kWithout);
+  create_client_key(config);
+  ASSERT_THAT(tidelock("init"), Exits(0, "created"));
+  cluster.emplace(file, config, LocalCluster::Options{servers_program});
+  const ClusterStatus status = cluster->await(&ClusterStatus::serving, 60s);
+  EXPECT_EQ(status.replicas[*status.leader()]->config.version, nopaxos::kLatestVersion);
 }
 
 TEST_F(Reconfiguring, TheLogsLimitsOutrankEditedFilesEvenOnAnEmptyReplica) {
   config.limits.max_leases = 1;
-  start_at_version_1();
+  lift_from_version_1();
   ASSERT_THAT(tidelock("acquire held --ttl 10m"), Exits(0, ""));
   ASSERT_THAT(tidelock("acquire refused --ttl 10m"), Exits(1, "limit of 1 leases"));
-  ASSERT_THAT(tidelock("upgrade finalize"), Exits(0, ""));
   ASSERT_THAT(tidelock("set-limit max_leases 2"), Exits(0, "it was 1"));
 
   config.limits.max_leases = 99;
@@ -87,9 +89,8 @@ TEST_F(Reconfiguring, ANewClusterHasRoomForARegion) {
   EXPECT_THAT(tidelock("limits").output, testing::Not(testing::HasSubstr("replaces")));
 }
 
-TEST_F(Reconfiguring, AnUpgradeKeepsTheOldDefaultLimitsAndQuotas) {
-  start_at_version_1();
-  ASSERT_THAT(tidelock("upgrade finalize"), Exits(0, ""));
+TEST_F(Reconfiguring, ALiftKeepsTheOldDefaultLimitsAndQuotas) {
+  lift_from_version_1();
   EXPECT_THAT(tidelock("limits --json"), Exits(0, R"("max_leases":3000000,)"));
   EXPECT_THAT(tidelock("principals --json"), Exits(0, R"("max_leases":2000000,)"));
 }
@@ -157,34 +158,6 @@ TEST_F(Reconfiguring, ARestoreKeepsTheLimitsAndWaitsOutAMaxTtlThatWasRaisedAfter
   EXPECT_THAT(tidelock("limits --json"), Exits(0, R"("max_leases":25000000,)"));
   EXPECT_THAT(tidelock("principals --json"), Exits(0, R"("max_leases":22000000,)"));
   EXPECT_THAT(tidelock("set-limit max_waiters 78"), Exits(0, ""));
-}
-
-TEST_F(Reconfiguring, BeforeFinalizeAnAcceptedLossSuspendsKeysAndOnlyConfirmingWaits) {
-  start_at_version_1();
-  const std::string old_key = folder.path() / "old.key";
-  const std::string new_key = folder.path() / "new.key";
-  const auto patiently = [&](const std::string& words) {
-    return tidelock(words + " --timeout 60s");
-  };
-  ASSERT_THAT(patiently("add-principal runners " + old_key + " --read x"), Exits(0, ""));
-  const ClusterStatus added = await_health();
-  const nopaxos::Slot end = added.replicas[*added.leader()]->status.end;
-  cluster->await([&](auto& now) {
-    return now.replicas[0] && now.replicas[0]->status.standing.sync_point > end;
-  });
-  for (const std::uint8_t replica : {2, 3, 4}) cluster->wipe(replica);
-  run({2, 3, 4});
-  ASSERT_THAT(confirmed("accept-loss"), Exits(0, "key is suspended"));
-
-  ASSERT_THAT(patiently("rotate-principal runners " + new_key), Exits(0, ""));
-  EXPECT_THAT(patiently("get x --key " + new_key), Exits(0, ""));
-  EXPECT_THAT(patiently("get x --key " + old_key), Exits(2, "ask an operator"));
-  EXPECT_THAT(patiently("confirm-principal default"), Exits(2, "upgrade finalize"));
-  EXPECT_THAT(patiently("get x"), Exits(2, "ask an operator"));
-
-  ASSERT_TRUE(eventually([&] { return tidelock("upgrade finalize").exit == 0; }));
-  EXPECT_THAT(patiently("confirm-principal default"), Exits(0, ""));
-  EXPECT_THAT(patiently("get x"), Exits(0, ""));
 }
 
 }  // namespace

@@ -96,7 +96,7 @@ TEST_F(RoleKeyFiles, AProxyAndAMonitorNeedNoOtherEvenThroughARotation) {
       [&] { return !monitor::identify(old_pass, *lookout.latest(), monitor::wall_time()); }));
 }
 
-TEST_F(RoleKeyFiles, AnUpgradedClusterGetsThemWithItsFirstRotationAfterFinalize) {
+TEST_F(RoleKeyFiles, AnUpgradedClusterGetsThemWithItsFirstRotation) {
   init_at_version_1(file, config);
   start();
   const auto rotate = [&] {
@@ -105,9 +105,6 @@ TEST_F(RoleKeyFiles, AnUpgradedClusterGetsThemWithItsFirstRotationAfterFinalize)
     EXPECT_THAT(tidelock("write-role-keys"), Exits(1, "upgrade finalize"));
     ASSERT_THAT(tidelock("retire-cluster-key --force --timeout 60s"), Exits(0, ""));
   };
-  rotate();
-  EXPECT_FALSE(seal::read_keyring(config.cluster_key).keys[0].has_roles());
-  ASSERT_TRUE(eventually([&] { return tidelock("upgrade finalize").exit == 0; }));
 
   const config::Path namesake = role_key_file(config.cluster_key, KeyRole::kMonitor);
   ASSERT_THAT(tidelock("add-principal monitor --read a --timeout 60s " + namesake.string()),
@@ -256,7 +253,6 @@ struct StolenRoleKeyAfterAnUpgrade : StolenRoleKey {
 };
 
 TEST_F(StolenRoleKeyAfterAnUpgrade, IsConfinedByASequencerThatStartedOnTheOldFile) {
-  ASSERT_TRUE(eventually([&] { return tidelock("upgrade finalize").exit == 0; }));
   const seal::Keyring old = seal::read_keyring(config.cluster_key);
   ASSERT_THAT(tidelock("rotate-cluster-key --timeout 60s"), Exits(0, ""));
   ASSERT_THAT(tidelock("rotate-principal default --timeout 60s " + config.client_key.string()),

@@ -73,10 +73,11 @@ TEST_F(Servers, DropAndCountJunkAtEveryPort) {
   EXPECT_TRUE(works());
 }
 
-TEST_F(Servers, AReplicaWithOtherLimitsCanTakeNoPart) {
+// State of version 1 is right only under the limits that it was written with.
+TEST_F(Servers, AReplicaWithOtherLimitsCanTakeNoPartInALift) {
   init_at_version_1(file, config);
-  start();
-  cluster->kill(replica_member(4));
+  Tether peer;
+  Process::spawn({TIDELOCK_PROGRAM, {"replica", "0", "--config", file}, "/dev/null"}, peer);
   config::Config other = config;
   other.limits.max_ttl = 1min;
   const config::Path other_file = folder.path() / "other.toml";
@@ -84,15 +85,20 @@ TEST_F(Servers, AReplicaWithOtherLimitsCanTakeNoPart) {
 
   EXPECT_THAT(tidelock("replica 4 --config " + other_file.string()), Exits(2, "[limits]"));
 
-  cluster->wipe(4);
+  std::filesystem::remove_all(config.replicas[4].data);
+  std::filesystem::create_directory(config.replicas[4].data);
   Tether tether;
   Process::spawn({TIDELOCK_PROGRAM, {"replica", "4", "--config", other_file}, "/dev/null"}, tether);
-  const ClusterStatus status = cluster->await([](const ClusterStatus& latest) {
-    return latest.replicas[4] && latest.replicas[4]->process.drops.other_charter > 0;
-  });
+  const ClusterStatus status = Operator(config).await(
+      [](const ClusterStatus& latest) {
+        return latest.replicas[4] && latest.replicas[4]->process.drops.other_charter > 0;
+      },
+      60s);
+  ASSERT_TRUE(status.replicas[4] && status.replicas[4]->process.drops.other_charter > 0);
   EXPECT_EQ(status.replicas[4]->status.end, nopaxos::Slot{});
   EXPECT_THAT(tidelock("status").output, HasSubstr("replica 4 runs with another configuration"));
-  std::filesystem::remove_all(config.replicas[4].marker_directory);
+  for (const int index : {0, 4})
+    std::filesystem::remove_all(config.replicas[index].marker_directory);
 }
 
 TEST_F(Servers, AReplicaWhoseDiskFailsExitsAndSaysWhy) {

@@ -20,7 +20,7 @@ class Cluster {
  public:
   using Condition = std::function<bool()>;
 
-  // Starts every server, and waits until the service is up.
+  // Starts every server, and waits until the service is up, unless the plan has old disks.
   explicit Cluster(const Plan& plan = {});
 
   [[nodiscard]] World& world() { return world_; }

@@ -93,6 +93,11 @@ leases::Limits draw_limits(Random& random) {
           .max_changes = random.one_of({8U, 300U})};
 }
 
+nopaxos::ClusterVersion draw_disks_version(Random& random) {
+  const nopaxos::ClusterVersion drawn = nopaxos::kVersion1 + random.below(8);
+  return drawn < nopaxos::kOldestServedVersion ? drawn : nopaxos::kLatestVersion;
+}
+
 Weather draw_storm(Random& random, Weather weather) {
   weather.loss = random.one_of({0.0, 0.01, 0.05, 0.15, 0.3});
   weather.duplication = random.one_of({0.0, 0.0, 0.02, 0.2});
@@ -126,7 +131,7 @@ Plan Plan::draw(std::uint64_t seed) {
       .names = 1 + random.below(4),
       .think_time = random.one_of<Duration>({10ms, 40ms, 150ms}),
       .ballast = random.chance(0.1) ? 80U : 0U,
-      .version = random.one_of({nopaxos::kLatestVersion}),
+      .disks_version = draw_disks_version(random),
       .execution = {.depth = random.one_of<std::size_t>({2, 16, ExecutionPlan().depth}),
                     .thread_share = random.one_of({0.0, 0.3, 1.0}),
                     .thread_delay = random.spread(10us, 3ms)},

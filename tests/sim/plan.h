@@ -105,7 +105,8 @@ struct Plan {
   Duration think_time{};    // at most this far apart.
   std::size_t ballast = 0;  // Leases that only sit there, so that a snapshot has many pieces.
 
-  nopaxos::ClusterVersion version = nopaxos::kLatestVersion;  // With which the cluster is made.
+  // Below the oldest served version, the cluster does not start by itself. See old_cluster.h.
+  nopaxos::ClusterVersion disks_version = nopaxos::kLatestVersion;
 
   // No Confirmation ever arrives, so every read goes through the log.
   bool logs_reads = false;

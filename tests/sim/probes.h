@@ -19,6 +19,7 @@ inline constexpr auto kProbeNames = std::to_array<std::string_view>({
     "restarted lost",
     "stopped by its disk",
     "loss abandoned",
+    "old cluster lifted",
     "configuration changed",
     "operator trusted the disks",
 

@@ -40,8 +40,7 @@ void ReadServer::advance(bool normal) {
 void ReadServer::confirm() {
   if (asked_.session == session().number) {
     if (confirmation_owed_) send(Confirmation{ledger_.view(), asked_.session, asked_.clock});
-  } else if (leads() && ledger_.log().config_at(ledger_.sync_point()).version >= kVersion2 &&
-             context_.now() - offered_at_ >= context_.timing().offer_interval) {
+  } else if (leads() && context_.now() - offered_at_ >= context_.timing().offer_interval) {
     offered_at_ = context_.now();
     send(Confirmation{ledger_.view(), session().number});
   }

@@ -1,6 +1,10 @@
 // How a ClusterConfig gets into the log. The sequencer owns the slots of a running view, so the
 // leader renews its view and ends the new view's starting log with the entry. A replica that cannot
 // decode the entry cannot install that view, and so never votes for it or for anything after it.
+//
+// The same entry lifts an old cluster. A candidate that has adopted a log below the oldest served
+// version appends it unasked, and no replica votes in a view that lacks it. So the election decides
+// which of the old entries count, and nothing new is saved before the lift is.
 #include <algorithm>
 #include <utility>
 
@@ -17,7 +21,7 @@ std::optional<ConfigRefusal> Replica::reconfigure(const ClusterConfig& next, Ins
   if (!leader_) return kNotLeader;
   if (!config_settled()) return kUnderWay;
   if (next.number != present.number.next()) return kStale;
-  if (next.version < std::max(present.version, kVersion2) || next.version > kLatestVersion ||
+  if (next.version < present.version || next.version > kLatestVersion ||
       wire::encode(next).size() > kMaxConfigBytes) {
     return kUnsupported;
   }
@@ -35,20 +39,35 @@ const ClusterConfig& Replica::saved_config() const {
 
 bool Replica::config_settled() const {
   const Log& log = ledger_.log();
-  return log.config().version == kVersion1 ||
-         (ledger_.sync_point() >= log.config_slot() && !log.holds_version_1_state());
+  return !log.needs_lift() && ledger_.sync_point() >= log.config_slot() &&
+         !log.holds_version_1_state();
 }
 
 // The adopted log may be another leader's, with a change that the proposal knows nothing of.
 void Replica::append_config(StartView& start, const View& follows) {
   std::optional<Proposal> proposal = std::exchange(proposal_, std::nullopt);
-  if (first_config_ && ledger_.log().end() == Slot{}) {
-    ledger_.append(*first_config_);
+  if (ledger_.log().end() == Slot{}) {
+    ledger_.append(first_config_);
+  } else if (ledger_.log().needs_lift()) {
+    ledger_.append(lifted_config());
   } else if (proposal && proposal->view == ledger_.view() &&
              proposal->config.number == config().number.next() &&
              prepare_change(proposal->config.members, start, follows)) {
     ledger_.append(proposal->config);
   }
+}
+
+ClusterConfig Replica::lifted_config() const {
+  ClusterConfig next = config().version == kVersion1 ? after_version_1_ : config();
+  next.version = kOldestServedVersion;
+  next.number = config().number.next();
+  return next;
+}
+
+// A candidate of release 0.2.0 lets lost disks excuse unproven ones, so it must get no promise. No
+// release that serves version 1 sends echoes while it does.
+bool Replica::may_serve_version_1(ReplicaIndex peer) const {
+  return config().version == kVersion1 && ledger_.log().end() != Slot{} && !echoing_[peer];
 }
 
 }  // namespace tidelock::nopaxos

@@ -39,9 +39,8 @@ std::optional<ConfigRefusal> Replica::objection_to(const MemberList& next) const
   using enum ConfigRefusal;
   if (next == config().members) return std::nullopt;
   const Membership& present = context_.group;
-  if (config().version == kVersion1 || next.version() <= present.version ||
-      !is_one_step(present, next.group) || next.group.size() < kMinReplicas ||
-      !next.group.voters[context_.self]) {
+  if (next.version() <= present.version || !is_one_step(present, next.group) ||
+      next.group.size() < kMinReplicas || !next.group.voters[context_.self]) {
     return kUnsupported;
   }
   // Release 0.3.0's commands build the list from a file, which would let removed proxies run again.

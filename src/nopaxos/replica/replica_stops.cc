@@ -25,8 +25,7 @@ ReplicaSet Replica::live_voting_peers() const {
 bool Replica::is_needed() const {
   const Membership& group = context_.group;
   return ledger_.standing().counts_as() == Trust::kVerified && group.voters[context_.self] &&
-         config().version >= kVersion2 && config_settled() &&
-         group.count_voters(live_voting_peers()) + 1 == group.majority();
+         config_settled() && group.count_voters(live_voting_peers()) + 1 == group.majority();
 }
 
 // A parked disk needs a voucher even after a mere restart. So it is parked only if the group
@@ -42,8 +41,8 @@ bool Replica::stop() {
 // A disk that has been in no view has nothing to trust, so a cluster's first view needs all disks.
 DiskEvidence Replica::evidence() const {
   DiskEvidence evidence = ledger_.parking();
-  evidence.trusts_synced = context_.settings.trust_synced_disks && config().version >= kVersion2 &&
-                           ledger_.standing().last_normal != View{};
+  evidence.trusts_synced =
+      context_.settings.trust_synced_disks && ledger_.standing().last_normal != View{};
   return evidence;
 }
 

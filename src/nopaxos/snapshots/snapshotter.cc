@@ -76,7 +76,7 @@ bool Snapshotter::is_due() const {
   const Log& log = ledger_.log();
   // The state in memory is sound, so a snapshot of it stands in for damaged entries.
   if (log.last_damaged() > ledger_.snapshot_slot() && log.last_damaged() <= slot) return true;
-  // An upgrade is finished once no replica needs anything that the earlier version wrote.
+  // A lift from version 1 is finished once no replica needs the limits in its file.
   if (log.holds_version_1_state() && !ledger_.sheds_version_1() &&
       log.config_at(slot).version > kVersion1) {
     return true;

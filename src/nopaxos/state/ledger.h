@@ -24,6 +24,8 @@ class Ledger {
   [[nodiscard]] const View& view() const { return standing_.promised; }
   [[nodiscard]] Slot sync_point() const { return standing_.sync_point; }
   [[nodiscard]] bool installed() const;  // It has the starting log of the view that it promised.
+  // That log is below the oldest served version, so the replica has no part in the view.
+  [[nodiscard]] bool in_old_view() const { return installed() && log_.needs_lift(); }
 
   [[nodiscard]] Slot durable_end() const { return durable_.end; }
   [[nodiscard]] WriteNumber last_synced() const { return durable_.number; }
@@ -64,8 +66,8 @@ class Ledger {
   // Moves the older entries out of memory, a few at each call. That includes those that have yet to
   // be executed, or a slow state machine would keep a whole journal in memory.
   void evict(LogArchive& archive);
-  // Whether the snapshot is of version 2, and entries of version 1 have yet to be trimmed. They are
-  // not kept as a tail: only a replica whose file has the limits of version 1 can execute them.
+  // Whether the snapshot is past the lift, and entries of version 1 have yet to be trimmed. They
+  // are not kept as a tail: only a replica whose file has the limits of version 1 can execute them.
   [[nodiscard]] bool sheds_version_1() const;
 
   void note_syncs();

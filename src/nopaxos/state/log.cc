@@ -45,7 +45,7 @@ const ClusterConfig& Log::config_at(Slot slot) const {
   return std::prev(std::ranges::upper_bound(configs_, slot, {}, &Configured::from))->config;
 }
 
-// A cluster that was made at version 2 has a configuration in its first slot.
+// A cluster that was made at a later version has a configuration in its first slot.
 bool Log::holds_version_1_state() const {
   return end() != Slot{} && config_at(std::max(trimmed(), Slot{1})).version == kVersion1;
 }

@@ -30,7 +30,8 @@ class Log {
   [[nodiscard]] const ClusterConfig& config() const { return configs_.back().config; }
   [[nodiscard]] Slot config_slot() const { return configs_.back().from; }
   [[nodiscard]] const ClusterConfig& config_at(Slot slot) const;  // From trimmed() on.
-  // Whether its base or any of its entries is from before the cluster's upgrade to version 2.
+  [[nodiscard]] bool needs_lift() const { return config().version < kOldestServedVersion; }
+  // Whether its base or any of its entries is from before the cluster's first configuration.
   [[nodiscard]] bool holds_version_1_state() const;
 
   [[nodiscard]] const LoggedEntry* find(Slot slot) const;  // Null too if it has been evicted.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <tuple>
 
 #include "nopaxos/views/trust_count.h"
 
@@ -16,15 +15,7 @@ bool is_ready(const Suspicion& suspicion) {
 }  // namespace
 
 void PreVote::record(ReplicaIndex from, const Suspicion& suspicion) {
-  Heard& heard = heard_[from];
-  if (!heard.since_last_view) {
-    heard = {.since_last_view = true};
-  } else if (suspicion.incarnation != heard.suspicion.incarnation) {
-    heard.takes_turns = suspicion.incarnation == heard.displaced.incarnation;
-    heard.displaced = heard.suspicion;
-  }
-  heard.suspicion = suspicion;
-  heard.at = context_.now();
+  heard_[from] = {suspicion, context_.now()};
 }
 
 std::optional<ViewNumber> PreVote::advance(const Suspicion& own, Duration delay) {
@@ -77,40 +68,6 @@ Slot PreVote::saved_by_two() const {
 void PreVote::withdraw() {
   stand_at_.reset();
   announce_at_ = {};
-}
-
-void PreVote::forget_trust() {
-  for (Heard& heard : heard_) heard.since_last_view = false;
-}
-
-// A peer falls silent while it answers a candidate, so its last word counts, however old.
-bool PreVote::has_heard_a_quorum(const Suspicion& own) const {
-  const Membership& group = context_.newest_group();
-  Slot saved = own.saved;
-  for (const Heard& heard : heard_) saved = std::max(saved, heard.suspicion.saved);
-  TrustCount tally;
-  const auto count = [&](ReplicaIndex place, const Suspicion& word) {
-    if (!group.voters[place]) return;
-    // Beside saved writes, a disk with no log may be from a second `init`, whatever it believes.
-    // One from `restore` has no log either, but its snapshot is no evidence against its like.
-    const bool is_blank = word.birth == Digest{} && word.saved < saved;
-    tally.add(is_blank ? Trust::kLost : word.trust,
-              context_.trusted_disk(place).incarnation == word.incarnation);
-  };
-  count(context_.self, own);
-  context_.for_each_peer([&](ReplicaIndex peer) {
-    const Heard& heard = heard_[peer];
-    // A replaced machine speaks for its old place too, and must not drown out its successor.
-    const auto worth = [&](const Suspicion& word) {
-      return std::tuple(word.trust != Trust::kLost, word.trust == Trust::kVerified,
-                        context_.trusted_disk(peer).incarnation == word.incarnation);
-    };
-    const Suspicion& word = heard.takes_turns
-                                ? std::ranges::max(heard.suspicion, heard.displaced, {}, worth)
-                                : heard.suspicion;
-    count(peer, heard.since_last_view ? word : Suspicion{.trust = Trust::kLost});
-  });
-  return tally.is_quorum(group);
 }
 
 std::vector<ReplicaIndex> PreVote::absent() const {

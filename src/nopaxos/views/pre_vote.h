@@ -20,11 +20,6 @@ class PreVote {
   [[nodiscard]] std::optional<ViewNumber> advance(const Suspicion& own, Duration delay);
   // This replica has a leader, or a candidate, again.
   void withdraw();
-  // This replica has installed a view, which may have verified any disk.
-  void forget_trust();
-
-  // Whether those that have been heard are a quorum, even if all the others are lost.
-  [[nodiscard]] bool has_heard_a_quorum(const Suspicion& own) const;
 
   [[nodiscard]] std::vector<ReplicaIndex> absent() const;
   [[nodiscard]] Slot saved_by_two() const;  // The second sync point of peers that could lead.
@@ -33,9 +28,6 @@ class PreVote {
   struct Heard {
     Suspicion suspicion;
     Instant at;
-    bool since_last_view = false;
-    Suspicion displaced;       // The last word of the process that spoke before this one.
-    bool takes_turns = false;  // This one spoke before that too, so both run.
   };
 
   [[nodiscard]] const Suspicion* recent(ReplicaIndex peer) const;

@@ -2,6 +2,7 @@
 // proxies, on the same machine or on others.
 #include "net/clock.h"
 #include "server/frontend/client_port.h"
+#include "server/old_cluster_check.h"
 #include "server/peer_port.h"
 #include "server/process/change_log.h"
 #include "server/process/departure.h"
@@ -54,7 +55,18 @@ class ProxyServer final : PeerPort::Listener {
   void on_message(nopaxos::Node from, const nopaxos::Message& message, Instant now) override {
     const auto* downstream = std::get_if<nopaxos::Downstream>(&message);
     if (downstream == nullptr || from.role != nopaxos::Role::kSequencer) return;
+    if (refuses_version_1(now)) return;
     clients_.from_sequencer(from.index, *downstream, now);
+  }
+
+  // A proxy's key cannot ask for reports, but at version 1 no sequencer sends the identity.
+  bool refuses_version_1(Instant now) {
+    if (peers_.keyring().began_at_version_3() || peers_.charter().is_identity()) return false;
+    if (refusals_.admit({.per_second = 1, .burst = 1}, now)) {
+      log::error("the sequencers know of no cluster version that this release serves",
+                 {{"advice", kOldClusterRemedy}});
+    }
+    return true;
   }
 
   void on_members(const nopaxos::MemberNews& /*news*/, const config::Config& config) override {
@@ -72,6 +84,7 @@ class ProxyServer final : PeerPort::Listener {
   net::Poller poller_;
   PeerPort peers_;
   ClientPort clients_;
+  RateLimit refusals_;
   ChangeLog log_;
   Departure departure_;
 };

@@ -48,7 +48,10 @@ class LedgerTest : public testing::Test {
   }
 
   ManualJournal journal;
-  Ledger ledger{journal, {}, {{kView, kView, {1}, Trust::kVerified}, entries_of({"a", "b", "c"})}};
+  Ledger ledger{journal,
+                {},
+                {{kView, kView, {1}, Trust::kVerified}, entries_of({"a", "b", "c"})},
+                {kLatestVersion}};
 };
 
 TEST_F(LedgerTest, AnEntryIsDurableOnlyAfterItsSync) {

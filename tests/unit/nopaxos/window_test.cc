@@ -13,7 +13,7 @@ struct OverloadedGroup : testing::Test {
       const double rate = std::min(capacity, slots * (1s / 1.0 / time_to_save));
       window.note_answered(static_cast<std::size_t>(rate * kMaxBatch / 1000));
       window.note_save(std::exchange(is_first, false) ? time_to_save : wait(rate));
-      window.advance(may_widen, now);
+      window.advance(now);
     }
   }
   [[nodiscard]] Duration wait(double rate) const {
@@ -22,7 +22,6 @@ struct OverloadedGroup : testing::Test {
 
   double capacity = 100'000;
   Duration time_to_save = 1ms;
-  bool may_widen = true;
   bool is_first = true;
   Instant now{1h};
   Settings settings;
@@ -62,7 +61,7 @@ TEST_F(OverloadedGroup, ASpellOfSlowSyncsDoesNotCutTheThroughput) {
     slots = std::min<std::size_t>(window.slots() / 2, 1600);
     window.note_answered(slots * kMaxBatch);
     window.note_save(80ms);
-    window.advance(may_widen, now += 40ms);
+    window.advance(now += 40ms);
   }
   EXPECT_EQ(slots, 1600);
   run_for(1s);
@@ -73,9 +72,6 @@ TEST_F(OverloadedGroup, TheWindowKeepsToItsBounds) {
   capacity = 10'000'000;
   run_for(2s);
   EXPECT_EQ(window.slots(), settings.max_unanswered_slots);
-  may_widen = false;
-  run_for(200ms);
-  EXPECT_EQ(window.slots(), settings.min_unanswered_slots);
 }
 
 }  // namespace

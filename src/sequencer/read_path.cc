@@ -97,7 +97,6 @@ void ReadPath::receive(ReplicaIndex from, const Votes& votes, Instant now) {
 
 void ReadPath::receive(ReplicaIndex from, const Confirmation& confirmation) {
   if (confirmation.session != session_) return;
-  offered_ = true;
   confirmations_.note(from, confirmation.view, std::min(confirmation.clock, clock_));
   // A leader repeats its offer until it is asked something.
   if (confirmation.clock == 0ns && clock_ > 0ns) {
@@ -156,7 +155,7 @@ void ReadPath::advance(const Pace& pace, Agenda& agenda, Events& events) {
     closed_until_ = now + timing_.calm;
     usual_time_.reset();
   }
-  serves_ = offered_ && pace.serves;
+  serves_ = pace.serves && !settings_.logs_reads;
   const bool works = serves_ && now >= closed_until_;
   open_ = works && relay_.certificate() != nullptr;
   if (batches_.empty()) return;

@@ -41,8 +41,7 @@ class ReadPath {
 
   // No client has sent a request for some seconds. So no live waiter is in any line.
   [[nodiscard]] bool idle() const { return idle_; }
-  [[nodiscard]] bool offered() const { return offered_; }  // So the cluster has version 2.
-  // The cluster's version has unlogged reads, and writes are being answered.
+  // Writes are being answered.
   [[nodiscard]] bool serves() const { return serves_; }
   [[nodiscard]] std::optional<ReplicaIndex> reader() const { return reader_; }
 
@@ -98,7 +97,6 @@ class ReadPath {
   RequestQueue& queue_;
   Instant began_at_;
 
-  bool offered_ = false;  // A leader has said that the cluster's version allows it.
   bool serves_ = false;
   bool open_ = false;  // New reads bypass the log.
   Instant closed_until_ = began_at_;

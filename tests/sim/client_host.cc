@@ -96,7 +96,10 @@ CallPtr ClientHost::acquire_gang(const client::Holding& lease, std::vector<Bytes
   const auto call = open_call();
   client::GangRequest request{lease.handle(), {}, wish.wait, wish.condition};
   require(!plan_gang(std::move(names), request.plan), "a gang's names are valid");
-  running_->gangs[lease.belief().token].first = lease.belief();
+  client::Belief& belief = running_->gangs[lease.belief().token].first = lease.belief();
+  // A borrowed lease is believed in by its holder, and by that one's clock.
+  const auto is_it = [&](const auto& own) { return own.get() == &lease; };
+  if (std::ranges::none_of(holdings(), is_it)) belief.until = {};
   std::make_shared<client::GangCall>(running_->client, gang_port(call))
       ->acquire(std::move(request), now());
   return call;

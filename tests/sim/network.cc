@@ -55,7 +55,6 @@ Trap& Network::delay(Filter filter, Duration delay) {
 void Network::send(Packet packet, Duration after) {
   const Bytes& bytes = *packet.bytes;
   require(bytes.size() <= wire::kMaxMessage, "every message fits a datagram", bytes);
-  if (world_.plan.logs_reads && carrying<nopaxos::Confirmation>().matches(packet)) return;
   fingerprint_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(),
                                       fingerprint_ + world_.now().count() + packet.to.index);
   if (after == 0s) return pass(NetworkQueue::kSent, std::move(packet));

@@ -108,9 +108,6 @@ struct Plan {
   // Below the oldest served version, the cluster does not start by itself. See old_cluster.h.
   nopaxos::ClusterVersion disks_version = nopaxos::kLatestVersion;
 
-  // No Confirmation ever arrives, so every read goes through the log.
-  bool logs_reads = false;
-
   ExecutionPlan execution{};
 
   std::optional<FleetPlan> fleet;  // In place of those clients and the nemesis. See fleet/run.h.
@@ -121,7 +118,7 @@ struct Plan {
 
 // For a story in which reads stand for any logged request.
 inline Plan logging_reads(Plan plan = {}) {
-  plan.logs_reads = true;
+  plan.settings.logs_reads = true;
   return plan;
 }
 

@@ -1,7 +1,7 @@
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 
 .PHONY: all install-library wheel up deb compare mutants audit audit-programs promises lint format clean
-.PHONY: test test-all test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients
+.PHONY: check test test-all test-long test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients
 .PHONY: test-faults test-upgrade test-deb test-installs test-kubernetes
 
 all:
@@ -31,6 +31,10 @@ deb: all
 	@cmake --build build --target tidelock_c
 	@deploy/debian/make-package build
 
+check:
+	@tools/install build test lint
+	@tests/run check
+
 test:
 	@echo "make test: unit tests, the simulator, real processes and the four clients."
 	@echo "It installs a C++ toolchain and libraries, Go, Python, Java and HAProxy with apt, where they are missing,"
@@ -46,13 +50,18 @@ test-all:
 	@tools/install build test clients dashboards audit faults fuzz spec lint
 	@tests/run all
 
+# Not part of `make test-all`: more seeds, and the long sweeps and real servers again under the sanitizers.
+test-long:
+	@tools/install build test dashboards
+	@tests/run long
+
 test-plain:
 	@tools/install build test dashboards
 	@tests/run sim plain dashboards
 
 test-sanitized:
 	@tools/install build test dashboards
-	@tests/run sim-sanitized sanitized
+	@tests/run stories-sanitized sweeps-sanitized units-sanitized servers-sanitized
 
 test-threads:
 	@tools/install build test

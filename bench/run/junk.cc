@@ -41,8 +41,8 @@ class Forger {
       case 1:
         return Bytes(seal::bytes_of(seal::Hello{prefix(seal::Kind::kHello), kEpoch, 1}));
       default:
-        return with_noise(seal::bytes_of(
-            seal::FromClientHeader{prefix(seal::Kind::kFromClient), kEpoch, 1, 1, random_()}));
+        return with_noise(seal::bytes_of(seal::FromClientHeader{
+            prefix(seal::Kind::kFromClient), kEpoch, 1, seal::kClientVersionTag + 1, random_()}));
     }
   }
 
@@ -58,7 +58,10 @@ class Forger {
     return Bytes(header).append(noise_, below(wire::kMaxDatagram), seal::kTagSize + below(room));
   }
 
-  seal::Prefix prefix(seal::Kind kind) { return {.kind = kind, .id = random_()}; }
+  // A frontend would refuse the ids of an older client before it had checked any proof.
+  seal::Prefix prefix(seal::Kind kind) {
+    return {.kind = kind, .id = seal::kClientVersionTag | random_()};
+  }
   std::uint64_t below(std::uint64_t bound) { return random_() % bound; }
 
   const config::Config& cluster_;

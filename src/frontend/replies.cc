@@ -6,7 +6,6 @@
 #include <functional>
 #include <utility>
 
-#include "frontend/old_clients.h"
 #include "wire/codec.h"
 #include "wire/limits.h"
 
@@ -53,12 +52,8 @@ void Replies::certify(const Certificate& certificate) {
 
 Reply Replies::answer(const Call& call, ByteView result) {
   encoded_.clear();
-  if (call.latest.old_client) {
-    wire::put(encoded_, ToClient(Answer{call.key.id, result_for_old_client(result)}));
-  } else {
-    wire::put(encoded_, ToClient(Answer{call.key.id, result}));
-  }
-  const Reply reply{certificates_, call.latest.old_client ? certified() : proof_, encoded_};
+  wire::put(encoded_, ToClient(Answer{call.key.id, result}));
+  const Reply reply{certificates_, proof_, encoded_};
   repeat_answer(call.key.connection, call.latest, reply);
   return reply;
 }
@@ -77,8 +72,7 @@ void Replies::notify(ConnectionId connection, ByteView notice) {
   encoded_ = certified();
   wire::put(encoded_, ToClient(Answer{CallId{}, notice}));
   Buffer& buffer = buffer_for(connection, encoded_.size());
-  buffer.certified =
-      0;  // A notice has no Members, since its client may be old. An answer needs them.
+  buffer.certified = 0;  // A notice has no Members, and an answer after it needs them.
   buffer.messages += encoded_;
 }
 
@@ -134,15 +128,14 @@ void Replies::advise(ConnectionId connection, const Arrival& arrival) {
 void Replies::add_advice(const Arrival& arrival) {
   const auto held = std::chrono::floor<Micros>(std::max(now_ - arrival.at, 0ns));
   wire::put(datagram_, ToClient(Advice{arrival.preamble.timestamp + held, wait_}));
-  if (crowded_ && !arrival.old_client) wire::put(datagram_, ToClient(Crowded{}));
+  if (crowded_) wire::put(datagram_, ToClient(Crowded{}));
 }
 
 // Rendezvous hashing: every frontend gives a connection the same route, and a frontend that comes
 // or goes moves only its own share of the connections.
 void Replies::add_route(ConnectionId connection, const Arrival& arrival,
                         const std::vector<Endpoint>& frontends) {
-  const RouteDigest digest{in_service_.digest.value +
-                           (arrival.old_client ? 0 : sequencers_digest_)};
+  const RouteDigest digest{in_service_.digest.value + sequencers_digest_};
   if (frontends.empty() || (arrival.preamble.route == digest && digest != RouteDigest{})) return;
   std::vector<std::pair<std::uint64_t, const Endpoint*>> ranked;
   ranked.reserve(frontends.size());
@@ -164,7 +157,7 @@ void Replies::add_route(ConnectionId connection, const Arrival& arrival,
     }
   }
   wire::put(datagram_, ToClient(std::move(route)));
-  if (!arrival.old_client) wire::put(datagram_, ToClient(std::move(fallbacks)));
+  wire::put(datagram_, ToClient(std::move(fallbacks)));
 }
 
 }  // namespace tidelock::frontend

@@ -48,8 +48,9 @@ struct Stats {
   Latencies latencies;  // From the first copy of a call to its answer.
   std::vector<Usage> busiest_principals;
   std::vector<Usage> busiest_hosts;
-  std::uint64_t old_clients = 0;        // That are connected: see OldClients.
-  std::vector<Usage> old_client_hosts;  // A few of their hosts. Each `rate` is a number of clients.
+  // A report numbers its fields by position, and a frontend of 0.4.0 still fills in these two.
+  std::uint64_t old_clients = 0;
+  std::vector<Usage> old_client_hosts;
   std::uint64_t watchers = 0;
   std::uint64_t stream_datagrams = 0;  // To clients.
   std::uint64_t pushes_repeated = 0;

@@ -23,7 +23,7 @@ struct Vote {
   Mark mark;
 };
 
-// The replicas whose votes count for the certificates after it. Old clients are never sent it.
+// The replicas whose votes count for the certificates after it.
 struct Members {
   absl::InlinedVector<ReplicaIndex, kMaxReplicas> voters;
 
@@ -99,7 +99,7 @@ struct ZoneRoute {
   std::vector<Endpoint> frontends;
 };
 
-// More frontends to try if all those of the Route before it fail. Old clients are never sent it.
+// More frontends to try if all those of the Route before it fail.
 struct Fallbacks {
   std::vector<Endpoint> proxies;
   std::vector<Endpoint> sequencers;
@@ -126,7 +126,7 @@ struct Deferral {
   Micros delay{};
 };
 
-// Follows the Advice while the frontend has no spare capacity. Old clients are never sent it.
+// Follows the Advice while the frontend has no spare capacity.
 struct Crowded {};
 
 using ToFrontend = std::variant<Call, Preamble, Pull>;

@@ -68,9 +68,7 @@ Gate::Opened Gate::open(ByteView datagram, ByteView source, Instant now, Bytes& 
 Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, ByteView host, Instant now) {
   if (datagram.size() != sizeof(Hello)) return Dropped{Drop::kMalformed};
   const Hello hello = *peek<Hello>(datagram);
-  if (refuses_old_clients_ && hello.prefix.id < kClientVersionTag) {
-    return reject_old_client(datagram, now);
-  }
+  if (hello.prefix.id < kClientVersionTag) return reject_old_client(datagram, now);
   const KeyShare* cluster = key_in_force(hello.epoch);
   if (!cluster) return reject_key(datagram, Drop::kUnknownEpoch, now);
   const nopaxos::Credential credential{hello.credential};
@@ -90,7 +88,6 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, ByteView host, I
   const bool is_modest = RateLimit(welcomes).admit(kModestHost, now);
   const Instant as_of = is_modest ? now : now - kKeptForModestHosts;
   if (is_too_crowded_for(credential, as_of)) {
-    if (hello.prefix.id < kClientVersionTag) return Dropped{Drop::kTooManyHellos};
     return Dropped{Drop::kTooManyHellos, challenge(hello, principal, appoint(hello, now))};
   }
   // A hello that one limit refuses is charged to neither, since its cookie can be presented again.
@@ -156,8 +153,7 @@ Cookie Gate::appoint(const Hello& hello, Instant now) {
 Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, Bytes& plain) {
   const auto header = peek<FromClientHeader>(datagram);
   if (!header) return Dropped{Drop::kMalformed};
-  const bool old_client = header->counter < kClientVersionTag;
-  if (refuses_old_clients_ && old_client) return reject_old_client(datagram, now);
+  if (header->counter < kClientVersionTag) return reject_old_client(datagram, now);
   const KeyShare* cluster = key_in_force(header->epoch);
   if (!cluster) return reject_key(datagram, Drop::kUnknownEpoch, now);
 
@@ -189,9 +185,9 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
     connection->credential = header->credential;
     connection->source = Source(source);
   }
-  return FromClient{
-      caller,        plain,      connection->pace,        header->epoch != keyring_.current,
-      header->epoch, old_client, connection->clock_origin};
+  return FromClient{caller,           plain,
+                    connection->pace, header->epoch != keyring_.current,
+                    header->epoch,    connection->clock_origin};
 }
 
 std::optional<ByteView> Gate::seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out) {

@@ -36,8 +36,7 @@ struct FromClient {
   RateLimit& pace;       // Kept with the connection, for the frontend's use.
   bool old_key = false;  // It came under a cluster key other than the current one.
   Epoch epoch = 0;
-  bool old_client = false;  // It speaks a version before kClientVersion.
-  Instant& clock_origin;    // Kept with the connection, like `pace`.
+  Instant& clock_origin;  // Kept with the connection, like `pace`.
 };
 
 // A challenge or a welcome, to be sent back to the hello's source. It is no longer than the hello.
@@ -77,8 +76,6 @@ class Gate {
   void set_oldest_key(Epoch epoch) { oldest_key_ = epoch; }
   // After that time our keys may be an old copy, so a key that they do not know gets no rejection.
   void vouch_for_keys_until(Instant end) { keys_current_until_ = end; }
-  // From now on, clients of a version before kClientVersion get a rejection that says so.
-  void refuse_old_clients(bool refuses = true) { refuses_old_clients_ = refuses; }
   [[nodiscard]] const Watchword& watchword() const { return watchword_; }
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
   [[nodiscard]] const Connection& connection(std::size_t index) const { return table_.at(index); }
@@ -98,6 +95,7 @@ class Gate {
   [[nodiscard]] const KeyShare* key_in_force(Epoch epoch) const {
     return epoch < oldest_key_ ? nullptr : keyring_.find(epoch);
   }
+  // Its own code then tells its user that the cluster has another version, and to match that.
   Dropped reject_old_client(ByteView datagram, Instant now) {
     return rejector_.reject(datagram, Drop::kOtherVersion, now, {}, kClientVersion);
   }
@@ -116,7 +114,6 @@ class Gate {
   RoleKeys keyring_;
   Epoch oldest_key_ = 0;
   Instant keys_current_until_ = kNever;
-  bool refuses_old_clients_ = false;
   std::map<Epoch, KeyPair> identities_;
   ConnectionTable table_;
   // Every sequencer seals under the same keys, so each Gate counts from its own random 95 bits.

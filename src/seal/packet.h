@@ -20,8 +20,8 @@ namespace tidelock::seal {
 // raises it, here, in the Go client, and in docs/protocol.md.
 inline constexpr std::uint8_t kVersion = 5;
 // Version 6 of the client protocol only adds messages for clients, so its prefixes still say 5.
-// Its clients put this in the top byte of their hellos' ids and their counters, where frontends of
-// version 5 see nothing wrong. Clients of version 5 keep both below 2^63.
+// Its clients put this in the top byte of their hellos' ids and their counters. Clients of version
+// 5, which is release 0.2.0, keep both below 2^63, and frontends refuse them.
 inline constexpr std::uint8_t kClientVersion = 6;
 inline constexpr std::uint64_t kClientVersionTag = std::uint64_t{0x80 | kClientVersion} << 56;
 inline constexpr std::array<char, 2> kMagic{'T', 'L'};
@@ -73,7 +73,7 @@ struct [[gnu::packed]] Challenge {
 };
 
 // Takes the place of a Challenge's cookie, in the answer to a hello that has one but cannot be
-// welcomed yet. Old clients ignore it, since they answer only one challenge for each hello.
+// welcomed yet.
 struct [[gnu::packed]] Appointment {
   static constexpr std::uint16_t kMostMillis = 8000;
 

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 HELLO, FROM_CLIENT = 1, 3
+VERSION_6 = 0x86 << 56  # In the ids of hellos, and in counters.
 PREFIX = struct.Struct("<2sBBQ")
 
 
@@ -39,7 +40,7 @@ class Wire:
         self.socket.settimeout(5)
 
         def greet(cookie):
-            hello = self.header(HELLO, 2) + public + cookie
+            hello = self.header(HELLO, VERSION_6 + 2) + public + cookie
             self.socket.send(hello + self.derive(b"hello", hello)[:16])
             if (answer := self.socket.recv(2000))[3] == 0:
                 raise Wire.Refused
@@ -50,7 +51,7 @@ class Wire:
         clear, sealed = welcome[:PREFIX.size + 12], welcome[PREFIX.size + 12:]
         plain = AESGCM(self.derive(b"welcome", shared + public)).decrypt(clear[PREFIX.size:], sealed, clear)
         self.id_low, self.id_high, key = struct.unpack("<Q8s32s", plain)
-        self.cipher, self.sent = AESGCM(key), 0
+        self.cipher, self.sent = AESGCM(key), VERSION_6 + 1
 
     def derive(self, purpose, context):
         return hmac.digest(self.secret, purpose + b"\0" + context, "sha256")
@@ -64,7 +65,7 @@ class Wire:
         return bytes([0, *varint(id), 0, urgent])
 
     def send(self, calls):
-        self.sent += 1
+        self.sent += 2  # A frontend never sheds a datagram with an odd counter.
         counter, preamble = self.sent.to_bytes(8, "little"), bytes([1, 0, *varint(250_000), 0])
         clear = self.header(FROM_CLIENT, self.id_low) + counter + self.id_high
         self.socket.send(clear + self.cipher.encrypt(bytes(4) + counter, preamble + calls, clear))

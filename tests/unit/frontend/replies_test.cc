@@ -36,7 +36,7 @@ TEST_F(Replying, TheCallsOfALostDatagramAreAskedForOnceWhileTheirConnectionHasOt
   EXPECT_THAT(heard(ada), IsEmpty());
 }
 
-TEST_F(Replying, SaysCrowdedOnlyWhileManyCallsAreSlowAndNeverToAnOldClient) {
+TEST_F(Replying, SaysCrowdedOnlyWhileManyCallsAreSlow) {
   const auto is_told = [&](Client& client) {
     client.preamble.wait = 0us;
     call(client);
@@ -53,9 +53,6 @@ TEST_F(Replying, SaysCrowdedOnlyWhileManyCallsAreSlowAndNeverToAnOldClient) {
   EXPECT_FALSE(is_told(ada));
   run_for(20ms);
   EXPECT_TRUE(is_told(ada));
-  Client old(9);
-  old.old = true;
-  EXPECT_FALSE(is_told(old));
 }
 
 TEST_F(Replying, ASecondDatagramRepeatsTheCertificate) {

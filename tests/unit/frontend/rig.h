@@ -33,7 +33,6 @@ struct Client {
   RateLimit bucket;
   CallId last_call;
   nopaxos::KeyEpoch epoch = 1;
-  bool old = false;
 };
 
 class Rig : public testing::Test, private Outlet {
@@ -66,8 +65,8 @@ class Rig : public testing::Test, private Outlet {
   }
   bool send_raw(Client& client, const Bytes& datagram) {
     if (!behind) frontend->caught_up(now);
-    return frontend->from_client(
-        {client.caller, client.host, client.bucket, client.epoch, client.old}, datagram, now);
+    return frontend->from_client({client.caller, client.host, client.bucket, client.epoch},
+                                 datagram, now);
   }
   bool send(Client& client, const Bytes& calls) {
     return send_raw(client, wire::encode(nopaxos::ToFrontend(client.preamble)) + calls);

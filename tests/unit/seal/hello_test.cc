@@ -45,7 +45,7 @@ TEST_F(Hellos, ThatFindNoRoomGetAppointmentsInTurnAndAReplayBooksNone) {
   EXPECT_EQ(of_another_key.read_appointment(answer), 0ms);
 }
 
-// A client that changes its key may hold leases, so it keeps no appointment. Nor does one of 0.2.0.
+// A client that changes its key may hold leases, so it keeps no appointment.
 TEST_F(Hellos, AnAppointmentIsHonouredThoughOthersIgnoreTheirs) {
   const auto is_welcomed = [&](bool crowd_stays) {
     while (knock(gate, hello_with_cookie(ada, gate)) == "welcome") continue;

@@ -24,8 +24,7 @@ Bytes with_cookie(const seal::Cookie& cookie) {
 
 TEST(Shedding, TheKernelDropsJustWhatMayWait) {
   const std::set<Bytes> shed{with_counter(seal::kClientVersionTag + 2), with_cookie({})};
-  const std::set<Bytes> kept{with_counter(seal::kClientVersionTag + 1), with_counter(1),
-                             with_counter(2), with_cookie({1})};
+  const std::set<Bytes> kept{with_counter(seal::kClientVersionTag + 1), with_cookie({1})};
   net::UdpSocket socket(net::Address::resolve("127.0.0.1:0"));
   net::Inbox inbox;
   const auto receive = [&](std::size_t count) {

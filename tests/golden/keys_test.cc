@@ -73,6 +73,19 @@ TEST(Golden, DatagramsOfPeersAndOperatorsOpen) {
   }
 }
 
+// Clients of 0.2.0 are refused, in the words that their own code can explain.
+template <class Served>
+bool is_served(const std::variant<FromClient, HelloReply, Dropped>& opened) {
+  if (!ByteView(GOLDEN_FILES).ends_with("0.2.0")) {
+    EXPECT_TRUE(std::holds_alternative<Served>(opened));
+    return std::holds_alternative<Served>(opened);
+  }
+  const Complaint complaint = read_rejection(std::get<Dropped>(opened).rejection).value();
+  EXPECT_EQ(complaint.why, Drop::kOtherVersion);
+  EXPECT_EQ(complaint.their_version, 6);
+  return false;
+}
+
 TEST(Golden, AClientsHelloIsAnswered) {
   const Bytes hello = recorded("hello.bin", [] {
     Bytes out;
@@ -81,8 +94,7 @@ TEST(Golden, AClientsHelloIsAnswered) {
   });
   Gate gate(sample_keyring());
   Bytes plain;
-  EXPECT_TRUE(
-      std::holds_alternative<HelloReply>(gate.open(hello, kClientAddress, kSomeTime, plain)));
+  is_served<HelloReply>(gate.open(hello, kClientAddress, kSomeTime, plain));
 }
 
 TEST(Golden, AConnectionThatThePreviousReleaseWelcomedNeedsNoNewHandshake) {
@@ -102,7 +114,7 @@ TEST(Golden, AConnectionThatThePreviousReleaseWelcomedNeedsNoNewHandshake) {
   });
   Gate gate(sample_keyring());
   const auto opened = gate.open(datagram, kClientAddress, kSomeTime, plain);
-  ASSERT_TRUE(std::holds_alternative<FromClient>(opened));
+  if (!is_served<FromClient>(opened)) return;
   EXPECT_EQ(std::get<FromClient>(opened).caller.credential, kCredential);
   EXPECT_EQ(std::get<FromClient>(opened).messages, "calls");
 }

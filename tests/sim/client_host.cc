@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "sim/hand_renewals.h"
 #include "sim/world.h"
 
 namespace tidelock::sim {
@@ -34,6 +35,7 @@ struct ClientHost::Running {
   client::Acquirer acquirer{client};
   client::Watcher watcher{client};
   client::RangeReader ranges{client};
+  HandRenewals hand_renewals{connection};
   std::shared_ptr<client::Mirror> mirror;
   Bytes mirrored;
   leases::Revision judged;
@@ -272,19 +274,22 @@ client::Claim ClientHost::claim_for(const std::shared_ptr<Call>& call, const Wis
       call->least_margin = std::min(call->least_margin, until - reply.ended);
     };
   };
-  const auto on_end = [this, call](client::Acquired&& acquired) {
+  const bool by_hand = wish.auto_renew && renews_by_hand_;
+  const auto on_end = [this, call, by_hand, on_renewal,
+                       ttl = wish.ttl](client::Acquired&& acquired) {
     call->too_late = acquired.ending == client::Acquired::Ending::kTooLate;
     if (call->too_late) world_.probes.hit("granted too late");
     for (const auto& holding : acquired.holdings) {
       call->holdings.push_back(holding);
       holdings().push_back(holding);
+      if (by_hand) running_->hand_renewals.keep(holding, ttl, on_renewal, acquired.reply.ended);
     }
     ends(call)(acquired.reply);
   };
   const auto on_queued = [call](const client::Reply&) {
     if (call->on_queued) call->on_queued();
   };
-  return {.upkeep = {wish.auto_renew, on_change, on_renewal, hears_notices_},
+  return {.upkeep = {wish.auto_renew && !by_hand, on_change, on_renewal, hears_notices_},
           .on_end = on_end,
           .on_queued = on_queued,
           .condition = wish.condition};
@@ -311,8 +316,7 @@ void ClientHost::send(const nopaxos::Endpoint& to, ByteView datagram) {
   ++traffic_->sent;
   traffic_->moves += std::exchange(last_frontend_, Address::at(to)) != Address::at(to);
   world_.network.send({address(), Address::at(to), std::make_shared<const Bytes>(datagram),
-                       running_->id, credential_, old_client_,
-                       !old_client_ && !running_->connection.has_urgent_calls()});
+                       running_->id, credential_, !running_->connection.has_urgent_calls()});
 }
 
 void ClientHost::on_call(nopaxos::CallId call, const leases::Request& request, Instant) {
@@ -324,7 +328,7 @@ void ClientHost::on_call(nopaxos::CallId call, const leases::Request& request, I
 void ClientHost::on_answer(nopaxos::CallId call, const leases::Result& result,
                            const nopaxos::Certificate& certificate, Instant) {
   world_.trace("accepted", address(), call, result);
-  world_.invariants.on_answer(running_->id, call, result, certificate.slot, old_client_);
+  world_.invariants.on_answer(running_->id, call, result, certificate.slot);
 }
 
 void ClientHost::on_belief(const client::Belief& belief, Instant now) {

@@ -63,8 +63,8 @@ class ClientHost final : public Process, private client::Link, private client::O
   void restart();
 
   void use_key(nopaxos::Credential credential) { credential_ = credential; }
-  // It is sent no Members, so it renews and polls plainly, as a client of release 0.2 does.
-  void speak_as_old_client() { old_client_ = true; }
+  // A Wish for `auto_renew` is then met by HandRenewals, and not by keep-alives.
+  void renew_by_hand() { renews_by_hand_ = true; }
   void hear_notices() { hears_notices_ = true; }  // About its leases, as the libraries do.
   void count_in(Traffic& traffic) { traffic_ = &traffic; }
 
@@ -125,7 +125,7 @@ class ClientHost final : public Process, private client::Link, private client::O
 
   client::Settings settings_;
   nopaxos::Credential credential_ = kDefaultCredential;
-  bool old_client_ = false;
+  bool renews_by_hand_ = false;
   bool hears_notices_ = false;
   std::uint64_t calls_begun_ = 0;
   Traffic own_traffic_;

@@ -132,7 +132,7 @@ TEST(RateOfOneHolder, ItsOwnLongWritesLeaveItSafeAtVersion1) {
   KNOWN_ISSUE(is_safe_beside_long_writes(nopaxos::kVersion1, Keeper::kPlain));
 }
 
-TEST(RateOfOneHolder, ItsOwnLongWritesLeaveItSafeThoughItIsAnOldClient) {
+TEST(RateOfOneHolder, ItsOwnLongWritesLeaveItSafeThoughItRenewsByHand) {
   KNOWN_ISSUE(is_safe_beside_long_writes(nopaxos::kLatestVersion, Keeper::kPlain));
 }
 

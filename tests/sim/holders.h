@@ -60,7 +60,7 @@ class Keeper {
   Keeper(Cluster& cluster, int leases, nopaxos::Credential key = kDefaultCredential,
          Renewals renewals = kPlain)
       : client_(cluster.add_client({.retry_for = 1h})) {
-    if (renewals == kPlain) client_.speak_as_old_client();
+    if (renewals == kPlain) client_.renew_by_hand();
     client_.use_key(key);
     for (int i = 0; i < leases; ++i, cluster.run_for(Duration(1s) / leases)) {
       calls_.push_back(client_.acquire(fmt::format("kept/{}/{}", client_.address().index, i),

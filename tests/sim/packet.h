@@ -41,8 +41,7 @@ struct Packet {
   std::shared_ptr<const Bytes> bytes;
   nopaxos::ConnectionId connection;  // To or from a client: whose key would have sealed it.
   nopaxos::Credential credential = kDefaultCredential;  // From a client: its principal's key.
-  bool old_client = false;  // From a client that speaks as release 0.2 does.
-  bool may_wait = false;    // From a client that has no urgent call open, and says so.
+  bool may_wait = false;  // From a client that has no urgent call open, and says so.
 
   [[nodiscard]] bool between_servers() const { return from.is_server() && to.is_server(); }
   // Which alternative of nopaxos::Message it holds, if it is between servers.

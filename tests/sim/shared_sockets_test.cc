@@ -84,7 +84,7 @@ class SharedSocket final : public Process, private client::Link {
       figures_.copies += std::holds_alternative<nopaxos::Call>(message) ? 1 : 0;
     });
     world_.network.send({address(), Address::at(to), std::make_shared<const Bytes>(datagram), id_,
-                         kDefaultCredential, false, !connection_.has_urgent_calls()});
+                         kDefaultCredential, !connection_.has_urgent_calls()});
   }
 
   nopaxos::ConnectionId id_;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
@@ -25,7 +23,7 @@ class UnloggedReads {
   void on_results(const nopaxos::ReadResults& results);
   // Whether the saved state at `slot` has given this call that result.
   [[nodiscard]] bool gave(nopaxos::ConnectionId connection, nopaxos::CallId call,
-                          nopaxos::Slot slot, absl::FunctionRef<bool(const Bytes&)> is_it) const;
+                          nopaxos::Slot slot, ByteView result) const;
 
  private:
   struct Replay {

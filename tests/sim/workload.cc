@@ -17,7 +17,6 @@ Workload::Workload(Cluster& cluster) : world_(cluster.world()), random_(world_.r
     if (i % 2 == 1) clients_.back()->hear_notices();
     think(*clients_.back());
   }
-  if (world_.plan.version == nopaxos::kVersion1) clients_.front()->speak_as_old_client();
   clients_.back()->use_key(leases::kOperator);
   onlookers_.emplace_back(world_, *clients_.front(),
                           leases::Watch{random_.one_of<Bytes>({"", "n0"})});

@@ -36,7 +36,7 @@ Fleet::Fleet(Cluster& cluster, const FleetPlan& plan)
 void Fleet::populate(Cluster& cluster, Group& group, std::size_t count) {
   while (group.hosts.size() < count) {
     group.hosts.push_back(&cluster.add_client({.retry_for = retry_for_}));
-    if (&group == &keepers_) group.hosts.back()->speak_as_old_client();  // For their load.
+    if (&group == &keepers_) group.hosts.back()->renew_by_hand();  // For their load.
     if (&group != &keepers_) group.hosts.back()->count_in(tally_.traffic());
   }
   offer_next(group);

@@ -128,7 +128,7 @@ bool is_safe_beside_long_writes(Keeper::Renewals renewals) {
   return true;
 }
 
-TEST(RateOfOneHolder, ItsOwnLongWritesLeaveItSafeThoughItIsAnOldClient) {
+TEST(RateOfOneHolder, ItsOwnLongWritesLeaveItSafeThoughItRenewsByHand) {
   KNOWN_ISSUE(is_safe_beside_long_writes(Keeper::kPlain));
 }
 

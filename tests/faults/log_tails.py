@@ -20,8 +20,8 @@ def fresh_name() -> str:
     return f"n{os.urandom(8).hex()}"
 
 
-def has_logged(machine: Machine, text: str) -> bool:
-    return bool(within(3, lambda: subprocess.run(["grep", "-rqa", text, machine.data]).returncode == 0))
+def times_logged(machine: Machine, text: str) -> int:
+    return subprocess.run(["grep", "-roah", text, machine.data], capture_output=True).stdout.count(b"\n")
 
 
 def drop(senders: list[Machine], receivers: list[Machine]) -> None:
@@ -53,11 +53,19 @@ def cordon_unheard(site: Site, machine: Machine, first: Callable[[str], object] 
         drop(site.replicas, [machine])
         meanwhile(name)
         site.desk.must("cordon", name)
-        if has_logged(machine, name):
+        if within(3, lambda: times_logged(machine, name)):
             return name
         heal()  # A failover has kept the writes from that disk.
         return ""
     return str(need(within(40, attempt), "that disk lacks the cordon"))
+
+
+def retune(site: Site, settings: str) -> None:
+    for machine in site.servers():
+        machine.stop()
+        machine.edit("[tuning]\n", f"[tuning]\n{settings}\n")
+    for machine in site.servers():
+        machine.start()
 
 
 def offer(desk: Machine) -> str:
@@ -72,10 +80,6 @@ def accept_loss(desk: Machine) -> str:
     listed = need(within(40, attempt), "the loss was not accepted").stderr
     desk.must("confirm-principal", "default")
     return listed
-
-
-def is_held(desk: Machine, name: str, listed: str) -> bool:
-    return HELD in desk.must("get", name, "--json") and f'"{name}"' in listed
 
 
 def follower() -> None:
@@ -146,36 +150,36 @@ def elsewhere(tries: int = 6) -> None:
     verdict('"cordon' in shown, shown)
 
 
-def deposed_leader() -> None:
-    """The one replica that is left still runs. As a leader it executed writes that were then reported as not executed."""
+def deposed_leader(lifts: bool) -> None:
+    """The one replica that is left still runs. As a leader it executed a write that was then reported as not executed."""
     site = Site(max_ttl="1s")
-    desk, lifted, imposed = site.desk, fresh_name(), fresh_name()
+    desk, name = site.desk, fresh_name()
+    retune(site, 'failure_timeout = "1s"')  # So the leader goes on for a while without its followers.
+    desk.must("wait-healthy")
     desk.must("set-principal", "default", "--admin", "")
     client = tidelock.Client(dataclasses.replace(tidelock.Config.load(desk.config), retry_for=1, resolve_for=30))
-    desk.must("cordon", lifted)
-    client.cordon("warm-up")
-    time.sleep(1)  # So the leader knows that these are saved.
+    client.cordon(name if lifts else "warm-up")
+    time.sleep(1)  # So the leader knows that this is saved.
     desk.must("wait-healthy")
     leader = site.replicas[json.loads(desk.must("status", "--json"))["leader"]]
     others = [machine for machine in site.replicas if machine is not leader]
     outcomes: list[object] = []
 
-    def call(write, name: str) -> None:
+    def call() -> None:
         try:
-            outcomes.append(write(name))
+            outcomes.append(client.uncordon(name) if lifts else client.cordon(name))
         except tidelock.Error as error:
             outcomes.append(error)
 
-    # The writes reach the leader alone. The others are paused, so they elect nobody meanwhile.
+    # The write reaches the leader alone. The others are paused, so they elect nobody meanwhile.
     for machine in others:
         machine.process.send_signal(signal.SIGSTOP)
     drop([leader, *site.sequencers], others)
-    callers = [threading.Thread(target=call, args=each) for each in ((client.uncordon, lifted), (client.cordon, imposed))]
-    for caller in callers:
-        caller.start()
-    time.sleep(1.5)  # By then the client only asks what became of its writes.
-    need(has_logged(leader, imposed), "the leader lacks the cordon")
-    for machine in site.sequencers:  # They forget the requests.
+    caller = threading.Thread(target=call)
+    caller.start()
+    time.sleep(1.5)  # By then the client only asks what became of its write.
+    need(within(3, lambda: times_logged(leader, name) > lifts), f"the leader lacks the write; {outcomes}")
+    for machine in site.sequencers:  # They forget the request.
         machine.stop()
     heal()
     drop([leader], others + site.sequencers)
@@ -184,14 +188,13 @@ def deposed_leader() -> None:
         machine.start()
     for machine in others:
         machine.process.send_signal(signal.SIGCONT)
-    for caller in callers:
-        caller.join()
-    need(all(isinstance(outcome, tidelock.errors.NotExecutedError) for outcome in outcomes), f"the calls ended as {outcomes}")
+    caller.join()
+    need(isinstance(outcomes[0], tidelock.errors.NotExecutedError), f"the call ended as {outcomes[0]!r}")
 
     cut_power(site, [leader], sparing=leader)
     listed = accept_loss(desk)
-    held = [is_held(desk, name, listed) for name in (lifted, imposed)]
-    verdict(all(held), f"the names of the refused uncordon and cordon have the operator's cordon, and are listed: {held}")
+    shown = desk.must("get", name, "--json")
+    verdict(HELD in shown and name in listed, f"the name must have the operator's cordon, and be listed: {shown} {listed}")
 
 
 def removed_proxy() -> None:
@@ -228,12 +231,7 @@ def long_and_on_disk() -> None:
     for name in names:
         client.cordon(name)
     time.sleep(0.5)
-    for machine in site.servers():
-        machine.stop()
-    for machine in site.replicas:
-        machine.edit("[tuning]\n", f"[tuning]\nhalt_at_slot = {halt_at}\nresident_log_bytes = 0\n")
-    for machine in site.servers():
-        machine.start()
+    retune(site, f"halt_at_slot = {halt_at}\nresident_log_bytes = 0")
     listed = accept_loss(desk)
     shown = desk.must("list", "--json")
     missing = [name for name in names if name not in listed or name not in shown]
@@ -267,5 +265,6 @@ def earlier_release() -> None:
     verdict(refused and '"cordon' in shown, f"refused beside the old replica: {refused}; {shown}")
 
 
-{"follower": follower, "elsewhere": elsewhere, "deposed-leader": deposed_leader, "removed-proxy": removed_proxy,
+{"follower": follower, "elsewhere": elsewhere, "removed-proxy": removed_proxy,
+ "refused-uncordon": lambda: deposed_leader(True), "refused-cordon": lambda: deposed_leader(False),
  "lowered-limit": lowered_limit, "long-and-on-disk": long_and_on_disk, "earlier-release": earlier_release}[sys.argv[1]]()

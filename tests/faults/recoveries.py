@@ -1,13 +1,10 @@
 """D36, D38: a recovery goes ahead, and waits out the longest TTL, wherever that was set."""
-import json
 import os
 import signal
 import subprocess
 import sys
-import threading
-import time
 
-from lab import FOLDER, heal, last_line, need, shell, tidelock, verdict, within
+from lab import FOLDER, last_line, need, shell, tidelock, verdict, within
 from separate_files import Machine, Site
 
 

@@ -68,10 +68,8 @@ class Holding final : public std::enable_shared_from_this<Holding>,
 
   // Replaces the Upkeep's `on_change`, which hears of the changes after `now`.
   void follow_standing(decltype(Upkeep::on_change) on_change, Instant now);
-  // From now on `on_belief` gets each new end of the belief, as it changes.
-  void follow_belief(std::function<void(Instant until)> on_belief) {
-    on_belief_ = std::move(on_belief);
-  }
+  // From now on `on_belief` gets each new end of the belief as it changes, after earlier followers.
+  void follow_belief(std::function<void(Instant until)> on_belief);
   // Gives `on_belief` the present end, and does so again while that is over a TTL away. A fence is
   // set an eighth of its wait early, which after a long renewal is before any doubt.
   void repeat_belief(Instant now);

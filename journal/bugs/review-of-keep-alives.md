@@ -40,7 +40,7 @@ These come from reading, and have no test.
 
 - One live lease keeps a further group. Clients that once held many leases, and keep one in each group, can still use up a principal's groups. Raise its `--max-leases`.
 - If a principal loses its right to hold for a moment, each lease goes alone, with the same backlog as above.
-- A loop that is stopped and never closed keeps its client's leases, as a deadlocked program does.
+- A loop that is stopped and never closed keeps its client's leases, as a deadlocked program does. It [no longer keeps new ones](a-stopped-loop-won-leases.md).
 - A C signal handler that calls `exit` can hang, if it interrupted a call such as `tidelock_lease_safe`. The exit handler waits for a thread that needs the interrupted call's lock.
   POSIX does not allow `exit` there.
 

@@ -9,6 +9,7 @@
 #include <climits>
 
 #include "api/calls.h"
+#include "api/lease_state.h"
 #include "base/error.h"
 
 using namespace tidelock;
@@ -117,7 +118,20 @@ void tidelock_call::keep(capi::Warning warning) {
   result_.message = message_.c_str();
 }
 
+// An event loop that has stopped for good looks like one that is busy. But no work relies on a
+// grant that the loop has yet to collect, so after a TTL the next renewal is the last.
+void tidelock_call::limit_renewals_until_collected(detail::LeaseState& lease) {
+  engine_->inspect([&](Instant granted_at) {
+    lease.holding->follow_belief([&holding = *lease.holding, awaits_loop = awaits_loop_,
+                                  due = granted_at + lease.ttl](Instant) {
+      if (!*awaits_loop) return;
+      if (const Instant now = net::now_counting_suspend(); now >= due) holding.stop_renewing(now);
+    });
+  });
+}
+
 void tidelock_call::keep(Lease lease) {
+  limit_renewals_until_collected(lease.state());
   leases_.emplace_back(std::move(lease));
   result_.lease_count = leases_.size();
 }
@@ -225,6 +239,10 @@ void tidelock_call::notify(std::shared_ptr<capi::Queue> queue, std::uint64_t tag
   if (engine_->inherited()) return queue->push(tag);
   queue_ = std::move(queue);
   tag_ = tag;
+  {
+    const std::scoped_lock lock(winnings_mutex_);
+    *awaits_loop_ = !is_collected_;
+  }
   if ((progress_.fetch_or(kHasQueue) & kEnded) != 0) queue_->push(tag_);
 }
 
@@ -245,6 +263,8 @@ const tidelock_result* tidelock_call::wait(std::int64_t timeout_ms) {
 std::optional<Lease> tidelock_call::take_lease(std::size_t index) {
   if (engine_->inherited() || !ended()) return std::nullopt;
   const std::scoped_lock lock(winnings_mutex_);
+  is_collected_ = true;
+  *awaits_loop_ = false;
   return index < leases_.size() ? std::exchange(leases_[index], std::nullopt) : std::nullopt;
 }
 

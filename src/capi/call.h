@@ -111,6 +111,7 @@ struct tidelock_call {  // NOLINT(readability-identifier-naming)
   void keep(tidelock::ValueSet) {}
   void keep(tidelock::Fenced) {}
   void keep(tidelock::capi::Done) {}
+  void limit_renewals_until_collected(tidelock::detail::LeaseState& lease);
   void announce();
   [[nodiscard]] bool has_winnings();
   [[nodiscard]] bool ended() const { return (progress_ & kEnded) != 0; }
@@ -123,6 +124,8 @@ struct tidelock_call {  // NOLINT(readability-identifier-naming)
   std::atomic<bool> is_seen_ = false;             // The program has been shown the result.
   std::shared_ptr<tidelock::capi::Queue> queue_;  // Set before kHasQueue.
   std::uint64_t tag_ = 0;
+  // The call reports to a queue, and no lease has been taken from it.
+  std::shared_ptr<std::atomic<bool>> awaits_loop_ = std::make_shared<std::atomic<bool>>(false);
 
   // All set before kEnded. `result_` points into the others.
   tidelock_result result_{.message = ""};
@@ -140,6 +143,7 @@ struct tidelock_call {  // NOLINT(readability-identifier-naming)
   std::optional<tidelock::Mirror> mirror_;
   std::vector<std::optional<tidelock::Lease>> leases_;
   std::optional<tidelock::Handle> ticket_;
+  bool is_collected_ = false;
 };
 
 namespace tidelock::capi {

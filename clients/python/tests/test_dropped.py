@@ -114,18 +114,21 @@ def test_a_client_whose_loop_has_closed_keeps_no_lease_and_no_place(name: str) -
         asyncio.run(client.close())
 
 
-@pytest.mark.xfail(raises=errors.BusyError, reason="a known issue: it looks like a paused loop")
 def test_a_stopped_loop_wins_no_lease(name: str) -> None:
-    async def story() -> tuple[AsyncClient, asyncio.Task[AsyncLease]]:
+    """The leases that it has collected stay, since the loop may only be busy."""
+
+    async def story() -> tuple[AsyncClient, AsyncLease, asyncio.Task[AsyncLease]]:
         client = AsyncClient(patient())
-        wait = asyncio.create_task(client.acquire(f"{name}/line", ttl=LONG, wait=LONG))
+        held = await client.acquire(f"{name}/held", ttl=4, wait=60)
+        wait = asyncio.create_task(client.acquire(f"{name}/line", ttl=4, wait=LONG))
         while not (await client.get(f"{name}/line")).waiter_count:  # noqa: ASYNC110
             await asyncio.sleep(0.005)
-        return client, wait
+        return client, held, wait
 
     with Client(patient()) as other, asyncio.Runner() as runner:
         with other.acquire(f"{name}/line", ttl=LONG):
-            _kept = runner.run(story())
+            _client, held, _wait = runner.run(story())
         # A rival in the line would win whenever the stopped loop's client is slow to confirm.
-        eventually(lambda: all(x.remaining > LONG / 2 for x in other.get(f"{name}/line").holders))
-        other.acquire(f"{name}/line")
+        eventually(lambda: not other.get(f"{name}/line").holder_count)
+        other.acquire(f"{name}/line", wait=60)
+        assert other.validate(f"{name}/held", held.token)

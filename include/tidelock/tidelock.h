@@ -229,7 +229,8 @@ void tidelock_queue_free(tidelock_queue* queue);
 int tidelock_queue_fd(const tidelock_queue* queue);
 
 /* Puts `tag` in the queue when the call has ended, or at once if it has. The tag comes exactly
- * once, even if the call is freed first. Use this at most once for each call. */
+ * once, even if the call is freed first. Use this at most once for each call. Take what it won
+ * within a TTL of the grant, or the renewals end: the loop may have stopped for good. */
 void tidelock_notify(tidelock_call* call, tidelock_queue* queue, uint64_t tag);
 
 /* Moves up to `most` tags into `tags`, oldest first, and returns their number. It never blocks.
@@ -393,6 +394,12 @@ tidelock_handle tidelock_lease_detach(tidelock_lease* lease);
  * once the work has stopped. Freeing the lease or its client leaves the fence up. */
 tidelock_call* tidelock_lease_fence(tidelock_lease* lease);
 void tidelock_lease_lower_fence(tidelock_lease* lease);
+
+/* Keeps the lease's safe_until in `*word`, with atomic stores from the library's thread. Put the
+ * word in shared memory, and other processes on this machine can compare it with tidelock_now,
+ * even while this one is paused. The word must stay valid until the lease is freed, or until you
+ * call this again with another word or NULL. */
+void tidelock_lease_publish(tidelock_lease* lease, int64_t* word);
 
 /* Ends the renewals and releases nothing, so a garbage collector may call it while the work goes
  * on. Release the lease first, or else its name stays taken until the TTL is over. */

@@ -11,6 +11,7 @@ An independent test of the clients then had the reader await an older task, whos
 A rival got the name 5.8 s before a `safe_until` that the reader had read (D15). An idle name is the lesser bug.
 
 The reader may have caught that task's error and closed the generator in peace, or the error may be closing it. The first needs a release, and the second forbids one. In both, the block gets a bare `GeneratorExit`.
-For the same reason the tasks that the reader began in the block run on, as they do after any peaceful end. To cancel them would break the first case.
+The tasks that the reader began in the block pose the same question. At first they ran on, as after any peaceful end, and so worked beside the next holder (D15).
+Now the block ends in doubt on the very condition on which it keeps its name, so they are cancelled. The cost is that a reader which caught the unrelated error loses those tasks too. It can begin them under `outside()`.
 
-**Tests.** `test_a_generator_is_released_at_once_after_an_unrelated_doubt` and `test_a_generators_tasks_stop_if_an_older_tasks_doubt_closes_it` are expected to fail. `test_a_generator_keeps_its_name_if_an_older_tasks_doubt_closes_it` fails with 99381b86.
+**Tests.** `test_a_generator_is_released_at_once_after_an_unrelated_doubt` is expected to fail. `test_a_generator_keeps_its_name_if_an_older_tasks_doubt_closes_it` fails with 99381b86, and `test_a_generators_tasks_stop_if_an_older_tasks_doubt_closes_it` with 8d013286.

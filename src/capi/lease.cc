@@ -1,4 +1,6 @@
 // The functions of a tidelock_lease.
+#include <atomic>
+
 #include "api/calls.h"
 #include "api/lease_state.h"
 #include "capi/doubters.h"
@@ -21,6 +23,7 @@ struct tidelock_lease {  // NOLINT(readability-identifier-naming)
 
   Lease lease;
   std::shared_ptr<capi::Doubters> doubters = std::make_shared<capi::Doubters>();
+  std::shared_ptr<std::int64_t*> published;  // Null until it is asked for. Part of the core.
 };
 
 tidelock_lease* tidelock_take_lease(tidelock_call* call, size_t index) {
@@ -122,8 +125,23 @@ void tidelock_lease_lower_fence(tidelock_lease* lease) {
   });
 }
 
+void tidelock_lease_publish(tidelock_lease* lease, int64_t* word) {
+  lease->change([&](detail::LeaseState& state, Instant) {
+    const bool is_first = !lease->published;
+    if (is_first) lease->published = std::make_shared<std::int64_t*>();
+    *lease->published = word;
+    const auto store = [published = lease->published](Instant until) {
+      if (*published == nullptr) return;
+      std::atomic_ref(**published).store(api::to_public(until).time_since_epoch().count());
+    };
+    store(state.holding->belief().until);
+    if (is_first) state.holding->follow_belief(store);
+  });
+}
+
 void tidelock_lease_free(tidelock_lease* lease) {
   if (lease == nullptr || lease->engine()->inherited()) return;
+  if (lease->published) tidelock_lease_publish(lease, nullptr);
   lease->engine()->post([doubters = lease->doubters](Instant) { doubters->tell(); });
   delete lease;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "box.h"
+#include "shared_words.h"
 #include "values.h"
 
 namespace tidelock::python {
@@ -163,6 +164,15 @@ PyObject* detach(tidelock_lease* lease, PyObject*) {
   return from_handle(tidelock_lease_detach(lease));
 }
 
+// The argument is a word of a segment from `new_segment`, which is never unmapped, or None.
+PyObject* publish(tidelock_lease* lease, PyObject* word) {
+  Py_buffer view{};
+  if (word != Py_None && PyArg_Parse(word, "w*", &view) == 0) return nullptr;
+  tidelock_lease_publish(lease, static_cast<std::int64_t*>(view.buf));
+  PyBuffer_Release(&view);
+  Py_RETURN_NONE;
+}
+
 using Lease = Methods<tidelock_lease>;
 std::array lease_methods{
     Lease::def<token>("token", METH_NOARGS),
@@ -173,6 +183,7 @@ std::array lease_methods{
     Lease::def<lease_renew>("renew", METH_O),
     Lease::def<lease_handle>("handle", METH_NOARGS),
     Lease::def<Lease::calling<tidelock_lease_hand_off>>("hand_off", METH_NOARGS),
+    Lease::def<publish>("publish", METH_O),
     Lease::def<detach>("detach", METH_NOARGS),
     Lease::def<Lease::calling<tidelock_lease_await_doubt>>("await_doubt", METH_NOARGS),
     Lease::def<Lease::calling<tidelock_lease_release>>("release", METH_NOARGS),
@@ -420,7 +431,10 @@ constexpr const char* kAboutNow =
 
 std::array functions{PyMethodDef{"now", now, METH_NOARGS, kAboutNow},
                      PyMethodDef{"open", open, METH_VARARGS},
-                     PyMethodDef{"new_queue", new_queue, METH_NOARGS}, PyMethodDef{}};
+                     PyMethodDef{"new_segment", new_segment, METH_O},
+                     PyMethodDef{"read_pair", read_pair, METH_VARARGS},
+                     PyMethodDef{"new_queue", new_queue, METH_NOARGS},
+                     PyMethodDef{}};
 
 PyModuleDef definition{PyModuleDef_HEAD_INIT, "tidelock._native", nullptr, -1, functions.data()};
 

@@ -231,7 +231,6 @@ def test_a_generator_keeps_its_name_if_an_older_tasks_doubt_closes_it(name: str)
     asyncio.run(story())
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue: it looks like a peaceful close")
 def test_a_generators_tasks_stop_if_an_older_tasks_doubt_closes_it(name: str) -> None:
     async def story() -> None:
         async def rows() -> AsyncGenerator[None, None]:

@@ -137,14 +137,7 @@ def test_a_job_that_is_no_clean_up_does_not_begin_after_safe_until(
     assert not began
 
 
-NEEDS_THE_LOOP = pytest.mark.xfail(
-    raises=AssertionError, reason="only the event loop tells a pool of processes of a doubt"
-)
-
-
-@pytest.mark.parametrize(
-    "how", ["left", "awaited", "shielded", pytest.param("stalled-loop", marks=NEEDS_THE_LOOP)]
-)
+@pytest.mark.parametrize("how", ["left", "awaited", "shielded"])
 def test_doubt_stops_a_call_that_a_pool_of_processes_has_fetched(
     name: str, tmp_path: Path, how: str
 ) -> None:
@@ -153,10 +146,7 @@ def test_doubt_stops_a_call_that_a_pool_of_processes_has_fetched(
             job = asyncio.get_running_loop().run_in_executor(processes, began.write_text, "yes")
             eventually(lambda: all(x.future.running() for x in calls.values()))
             believe_until(lease, now())
-            if how == "stalled-loop":
-                go_on.touch()
-                processes.submit(int).result()
-            elif how != "left":
+            if how != "left":
                 await (asyncio.shield(job) if how == "shielded" else job)
         go_on.touch()
         await asyncio.wait([job])

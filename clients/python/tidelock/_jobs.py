@@ -1,7 +1,7 @@
 """The executor jobs of `async with` blocks. Doubt cancels those that have not begun."""
 
 import asyncio
-import contextlib
+import math
 import threading
 from collections.abc import Callable
 from concurrent.futures import Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor
@@ -9,11 +9,25 @@ from typing import TYPE_CHECKING, Any
 
 from ._introspection import is_shielded
 from ._native import now
-from ._process_call import ProcessCall, was_withdrawn
+from ._process_call import ProcessCall, Term, was_declined
 from ._scopes import Member
 
 if TYPE_CHECKING:
     from ._block import Block
+
+_UNKNOWN_EXECUTOR = (
+    "a {} might begin this job after the lease has passed on; use a ThreadPoolExecutor or a "
+    "ProcessPoolExecutor, call `lease.fence()` first, or submit the job under `tidelock.outside()`"
+)
+
+
+def _pass_on(ended: Future[Any], future: asyncio.Future[Any]) -> None:
+    if (error := ended.exception()) is None:
+        future.set_result(ended.result())
+    elif isinstance(error, StopIteration):  # An asyncio future refuses it.
+        future.set_exception(RuntimeError(f"the job raised {error!r}"))
+    else:
+        future.set_exception(error)
 
 
 class Job:
@@ -44,12 +58,15 @@ class Job:
         try:
             if executor is None or type(executor) is ThreadPoolExecutor:
                 self._future = run_in_executor(executor, self._run, func, *args)
-            else:  # Another kind may pickle what it runs.
-                if isinstance(executor, ProcessPoolExecutor):
-                    self._process_call = ProcessCall(executor, func, *args)
-                    (submitted := self._process_call.future).add_done_callback(self._on_answer)
-                else:
-                    submitted = executor.submit(func, *args)
+            elif isinstance(executor, ProcessPoolExecutor | ThreadPoolExecutor):
+                # A subclass of either may pickle what it runs.
+                self._process_call = ProcessCall(executor, func, *args)
+                self._future = self._blocks[0].loop.create_future()
+                self._submit_call()
+            elif not all(block.is_fenced for block in self._blocks):
+                raise RuntimeError(_UNKNOWN_EXECUTOR.format(type(executor).__name__))
+            else:
+                submitted = executor.submit(func, *args)
                 submitted.add_done_callback(self._end)
                 self._claim = submitted.cancel
                 self._future = asyncio.wrap_future(submitted, loop=self._blocks[0].loop)
@@ -61,7 +78,7 @@ class Job:
 
     def stop_for(self, block: "Block") -> None:
         if not self._is_stopped_by(block):
-            return
+            return self._spare_call_if_shielded()
         if self._claim():
             self._cancel()
         elif self._process_call:
@@ -82,12 +99,19 @@ class Job:
         if is_shielded(self._future):
             self.shielded = True
         if self._follows_doubt:
-            is_due = now() >= (block.limit if self._cleans_up else block.safe_until)
+            is_due = now() >= max(block.safe_until, self._grace(block))
         else:
             is_due = block.doubted_since(self._submitted_at)
         if self.shielded or not is_due:
             return False
+        return self._is_bound_by(block)
+
+    def _is_bound_by(self, block: "Block") -> bool:
         return block in self._creators_own or not (self._creator and self._creator.is_spared())
+
+    def _grace(self, block: "Block") -> float:
+        """A clean-up may begin until the time to wind down is over, once that has been set."""
+        return block.limit if self._cleans_up and block.limit < math.inf else -math.inf
 
     def _run(self, func: Callable[..., Any], *args: Any) -> Any:
         if not self._claim():
@@ -99,10 +123,47 @@ class Job:
         finally:
             self._end()
 
+    def _submit_call(self) -> None:
+        assert self._process_call
+        terms = [
+            Term(block.shared_safe_until(), 0, self._grace(block))
+            if self._follows_doubt
+            else Term(block.shared_safe_until(), block.margin_of_doubt, -math.inf)
+            for block in self._blocks
+            if self._is_bound_by(block)
+        ]
+        self._spare_call_if_shielded()
+        submitted = self._process_call.submit(terms)
+        self._claim = submitted.cancel
+        submitted.add_done_callback(self._on_answer)
+
+    def _spare_call_if_shielded(self) -> None:
+        if self._process_call and (self.shielded or not any(map(self._is_bound_by, self._blocks))):
+            self._process_call.spare()
+
     def _on_answer(self, submitted: Future[Any]) -> None:
-        if was_withdrawn(submitted):
-            with contextlib.suppress(RuntimeError):  # The loop may have closed.
-                self._blocks[0].loop.call_soon_threadsafe(self._refuse)  # It precedes the error.
+        """For any thread."""
+        if not was_declined(submitted):
+            self._end()
+        try:
+            self._blocks[0].loop.call_soon_threadsafe(self._take_answer, submitted)
+        except RuntimeError:  # The loop has closed.
+            self._end()
+
+    def _take_answer(self, submitted: Future[Any]) -> None:
+        assert self._process_call
+        if not self._future or self._future.done() or submitted.cancelled():
+            self._cancel()
+        elif not was_declined(submitted):
+            _pass_on(submitted, self._future)
+        elif self.is_stopped() or self._process_call.is_withdrawn:
+            self._refuse()
+        else:  # The worker could not know of a `shield`, or of a renewal that was just arriving.
+            try:
+                self._submit_call()
+            except RuntimeError as error:  # The pool has been shut down, or is broken.
+                self._future.set_exception(error)
+                self._end()
 
     def _refuse(self) -> None:
         self.wake_blocks()

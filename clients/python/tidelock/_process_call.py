@@ -1,38 +1,70 @@
-"""A call in a ProcessPoolExecutor that can be withdrawn until it begins.
+"""A call in a pool whose worker begins it only while its leases are known to be good.
 
-The pool sends calls to its workers' pipe ahead of time, and then refuses to cancel them. So a
-worker looks for a mark before it begins one. See journal/bugs/a-process-pool-fetched-ahead.md.
+The worker needs no word from the event loop, which may be stalled, paused or dead by then.
+See journal/bugs/a-pool-worked-beside-the-next-holder.md.
 """
 
-import contextlib
-import os
+import math
 from collections.abc import Callable
-from concurrent.futures import Future, ProcessPoolExecutor
-from typing import Any
+from concurrent.futures import Executor, Future
+from typing import Any, NamedTuple
+
+from ._native import now
+from ._shared_time import Address, SharedTime
 
 
-class _WithdrawnError(Exception):
+class Term(NamedTuple):
+    """One block allows the call until `margin` before its `safe_until`, or else until `grace`."""
+
+    safe_until: Address
+    margin: float
+    grace: float
+
+    def end(self) -> float:
+        until = self.safe_until.read()
+        return -math.inf if until is None else max(until - self.margin, self.grace)
+
+
+class _DeclinedError(Exception):
     pass
 
 
-def _run_unless_marked(mark: str, func: Callable[..., Any], *args: Any) -> Any:
-    if os.path.exists(mark):
-        raise _WithdrawnError
+def _run_if_allowed(
+    permit: Address, terms: list[Term], func: Callable[..., Any], *args: Any
+) -> Any:
+    try:
+        spared_until = permit.read()
+        end = min((term.end() for term in terms), default=math.inf)
+    except OSError as error:
+        raise RuntimeError(
+            "the job was not begun: its worker cannot read the lease's `safe_until` from the "
+            "program's System V shared memory"
+        ) from error
+    if spared_until is None or now() >= max(spared_until, end):
+        raise _DeclinedError
     return func(*args)
 
 
-def was_withdrawn(ended: Future[Any]) -> bool:
-    return not ended.cancelled() and isinstance(ended.exception(), _WithdrawnError)
+def was_declined(ended: Future[Any]) -> bool:
+    return not ended.cancelled() and isinstance(ended.exception(), _DeclinedError)
 
 
 class ProcessCall:
-    def __init__(self, pool: ProcessPoolExecutor, func: Callable[..., Any], *args: Any) -> None:
-        # The pool's own semaphores are in /dev/shm, so that can be written.
-        self._mark = f"/dev/shm/tidelock-withdrawn-{os.urandom(16).hex()}"
-        self.future = pool.submit(_run_unless_marked, self._mark, func, *args)
+    """A pool sends calls to its workers ahead of time, and then refuses to cancel them."""
+
+    is_withdrawn = False
+
+    def __init__(self, pool: Executor, func: Callable[..., Any], *args: Any) -> None:
+        self._pool, self._call, self._permit = pool, (func, *args), SharedTime()
+
+    def submit(self, terms: list[Term]) -> Future[Any]:
+        return self._pool.submit(_run_if_allowed, self._permit.address, terms, *self._call)
+
+    def spare(self) -> None:
+        """It may begin whatever becomes of its leases."""
+        self._permit.set_to_infinity()
 
     def withdraw(self) -> None:
-        """A call that has begun goes on. The mark is a folder, since that takes no descriptor."""
-        with contextlib.suppress(OSError):  # The rest of the block must be stopped in any case.
-            os.mkdir(self._mark, 0o700)
-            self.future.add_done_callback(lambda _: os.rmdir(self._mark))
+        """A call that has begun goes on."""
+        self.is_withdrawn = True
+        self._permit.close()

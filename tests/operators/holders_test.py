@@ -61,8 +61,8 @@ class Holders(Running):
                 'line=$(head -1 < <(%s | head -1))', 'line=$(sed 1q <(%s | head -1))', 'line=$(head -1 < <(%s &))']
         verbs = itertools.cycle(["acquire {} --hold", "campaign {}", "acquire-all {0} {0}/more --hold"])
         names = [f"job/{index}" for index in range(len(ways))]
-        for way, verb, name in zip(ways, verbs, names):
-            command = f'"$0" {verb.format(name)} --ttl 6s --timeout 60s'
+        for way, verb, name, flag in zip(ways, verbs, names, itertools.cycle(["", "--while-pid $$"])):
+            command = f'"$0" {verb.format(name)} {flag} --ttl 6s --timeout 60s'
             self.assertIn(b"token=", self.script(way % command + '; echo "$line"; read').stdout.readline())
         script = self.script('exec 3<&0; (read -r line < <("$0" campaign job/last --ttl 6s --timeout 60s);'
                              ' echo "$line"; read <&3) & wait')
@@ -82,21 +82,22 @@ class Holders(Running):
     def test_a_holder_ends_with_its_script_though_its_parent_exited_at_once(self):
         script = self.script('for name in one two; do read -r line < <(parent=$BASHPID;'
                              ' (while [ -e /proc/$parent/cwd ]; do sleep 0.1; done;'
-                             ' exec "$0" campaign $name --ttl 10m --timeout 60s) &); done; echo "$line"; read')
+                             ' exec "$0" campaign $name --while-pid $$ --ttl 10m --timeout 60s) &); done; echo "$line"; read')
         self.assertIn(b"token=", script.stdout.readline())
         self.holders_end_only_with(script.pid, "one", "two")
 
-    def first_line_reader(self, prelude="", argument=""):
+    def first_line_reader(self, prelude=""):
         """Returns the id of a Python program that has started a holder, read its grant and closed the pipe."""
         (self.folder / "reader.py").write_text(f"""import os, subprocess, sys, time
 {prelude}
-holder = subprocess.Popen([sys.argv[1], "campaign", "job", "--ttl", "10m", "--timeout", "60s"], stdout=subprocess.PIPE)
+holder = subprocess.Popen([sys.argv[1], "campaign", "job", "--while-pid", str(os.getpid()), "--ttl", "10m", "--timeout", "60s"],
+                          stdout=subprocess.PIPE)
 assert b"token=" in holder.stdout.readline()
 holder.stdout.close()
 print(os.getpid(), flush=True)
 sys.stdin.read()
 holder.kill()""")
-        return int(self.script(f'python3 reader.py "$0" {argument}; read').stdout.readline())
+        return int(self.script('python3 reader.py "$0"; read').stdout.readline())
 
     def test_a_holder_outlasts_a_detached_worker_that_passed_its_grant_up(self):
         (self.folder / "program.py").write_text("""import os, subprocess, sys
@@ -118,22 +119,33 @@ sys.stdin.read()""")
         self.assertNotIn("left to expire", (self.folder / "bash.log").read_text())
         os.kill(int(line.split()[0]), signal.SIGKILL)
 
-    @unittest.expectedFailure
     def test_a_holder_ends_with_a_daemon(self):
-        """A known issue: it looks like that worker."""
         daemonize = "first = os.getpid()\nif os.fork(): os._exit(0)\nos.setsid()\nwhile os.getppid() == first: time.sleep(0.01)"
-        daemon = self.first_line_reader(prelude=daemonize)
-        os.kill(daemon, signal.SIGKILL)
-        time.sleep(3)
-        with self.assertRaises(ProcessLookupError):
-            os.killpg(daemon, signal.SIGKILL)
+        self.holders_end_only_with(self.first_line_reader(prelude=daemonize), "job")
 
-    def test_a_holder_ends_with_a_program_that_names_an_open_file(self):
-        self.holders_end_only_with(self.first_line_reader(argument="--log=/dev/fd/2"), "job")
+    def test_a_waiter_ends_with_the_process_that_it_names(self):
+        self.must("acquire", "printer", "--ttl", "10m", "--timeout", "60s")
+        program = self.spawn("1h", program="sleep")
+        self.addCleanup(program.kill)
+        waiter = self.spawn("campaign", "printer", "--while-pid", str(program.pid), "--timeout", "60s")
+        self.addCleanup(waiter.kill)
+        eventually(lambda: self.shows("waiter_count=1"))
+        program.kill()
+        self.assertEqual(waiter.wait(30), 4)
+        eventually(lambda: self.shows("waiter_count=0"))
+
+    def test_a_lifeline_that_cannot_be_followed_is_refused(self):
+        for flags, complaint in [("--while-pid $$", "need --hold"), ("--hold --while-pid 99999999", "is not running"),
+                                 ("--hold --while-pid 0", "--while-pid"), ("--hold --while-read >file", "needs a pipe"),
+                                 ("--hold --while-read --while-pid $$", "excludes")]:
+            said = self.script(f'"$0" acquire printer 2>&1 {flags}; echo exit=$?').stdout.read().decode()
+            self.assertIn(complaint, said)
+            self.assertIn("exit=2", said)
+        self.assertTrue(self.shows("holder_count=0"))
 
     @unittest.skipUnless(os.getuid() == 0, "only root can change its user")
     def test_a_holder_under_another_user_ends_with_its_script(self):
-        words = "--ttl 10m --timeout 60s"
+        words = "--while-pid $$ --ttl 10m --timeout 60s"
         script = self.script(f"""set -e; cp "$0" copy; chmod a+rx . copy tidelock.toml; chown nobody client.key
             read -r line < <(/sbin/runuser -u nobody -- ./copy campaign one {words})
             read -r line < <(su nobody -s /bin/sh -c "./copy campaign two {words}")
@@ -141,15 +153,12 @@ sys.stdin.read()""")
         self.assertIn(b"token=", script.stdout.readline())
         self.holders_end_only_with(script.pid, "one", "two", "three")
 
-    @unittest.expectedFailure
+    @unittest.skipUnless(os.getuid() == 0, "only root can make a PID namespace")
     def test_a_holder_in_its_own_pid_namespace_ends_with_its_script(self):
-        """A known issue."""
-        script = self.script('read -r line < <(unshare --pid --fork --mount-proc "$0" campaign job --ttl 10m --timeout 60s);'
-                             ' echo "$line"; read')
+        script = self.script('exec 3< <(unshare --pid --fork --mount-proc "$0" campaign job --while-read --ttl 10m --timeout 60s);'
+                             ' read -r line <&3; echo "$line"; read')
         self.assertIn(b"token=", script.stdout.readline())
-        script.kill()
-        time.sleep(3)
-        self.assertIn("left to expire", (self.folder / "bash.log").read_text())
+        self.holders_end_only_with(script.pid, "job")
 
     def test_a_holder_with_no_reader_outlives_its_next_line(self):
         holder = self.spawn("acquire", "printer", "--hold", "--ttl", "8s", "--timeout", "60s", stdout=subprocess.PIPE)
@@ -180,13 +189,11 @@ sys.stdin.read()""")
         self.assertEqual(waiter.wait(30), 4)
         eventually(lambda: self.shows("waiter_count=0"))
 
-    @unittest.expectedFailure
     def test_a_holder_ends_when_its_reader_is_killed(self):
-        """A known issue: the program that started both lives on, and may have got the grant from that reader."""
-        holder, reader = self.read_by_cat("acquire", "printer", "--hold")
+        holder, reader = self.read_by_cat("acquire", "printer", "--hold", "--while-read")
         self.assertIn(b"token=", reader.stdout.readline())
         reader.kill()
-        self.assertEqual(holder.wait(5), 4)
+        self.assertEqual(holder.wait(30), 4)
         self.assertTrue(self.shows("holder_count=1"), "the safe_for_ms that it printed must stay true")
 
     def test_a_holder_and_a_waiter_end_when_the_program_that_reads_them_is_killed(self):
@@ -203,7 +210,7 @@ sys.stdin.read()""")
             self.assertEqual(eventually(its_exit), "4\n")
             self.assertLess(time.monotonic() - killed_at, 30)
 
-        holders_exit, holders_reader = start("acquire", "printer", "--hold")
+        holders_exit, holders_reader = start("acquire", "printer", "--hold", "--while-read")
         self.assertIn(b"token=", holders_reader.stdout.readline())
         waiters_exit, waiters_reader = start("campaign", "printer")
         eventually(lambda: self.shows("waiter_count=1"))

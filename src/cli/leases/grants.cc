@@ -9,9 +9,9 @@
 
 #include "cli/leases/access.h"
 #include "cli/leases/doorbell.h"
+#include "cli/leases/lifeline.h"
 #include "cli/leases/reader.h"
 #include "cli/leases/scribes.h"
-#include "cli/leases/starters.h"
 #include "cli/output.h"
 #include "net/clock.h"
 
@@ -46,12 +46,13 @@ std::jthread exit_at(Clock::time_point time, Exit exit) {
 // The part of a command that goes on holding its leases. Make it before the client.
 class Keeper {
  public:
-  Keeper(const Options& options, Doorbell& doorbell) : options_(options), doorbell_(doorbell) {
+  Keeper(const Options& options, Doorbell& doorbell, const Lifeline::Choice& choice)
+      : options_(options), doorbell_(doorbell), lifeline_(choice, scribes_, doorbell) {
     doorbell.ring_when_readable(scribes_.fd());
-    doorbell.ring_when_readable(scribes_.abandoned_fd());
   }
 
-  [[nodiscard]] bool abandoned() const { return scribes_.abandoned(); }
+  // Whether nobody is left to hear of a grant.
+  [[nodiscard]] bool abandoned() const { return scribes_.abandoned() || lifeline_.is_cut(); }
 
   // For any thread.
   void exit_if_unsafe(Token token, Standing standing) {
@@ -61,10 +62,11 @@ class Keeper {
     exit_now(scribes_, Exit::kRefused);
   }
 
-  // Reports each change of standing, until it is interrupted, a lease is no longer safe, or nobody
-  // is left to rely on the leases: the output has no reader, and its starters have exited.
+  // Reports each change of standing, until it is interrupted, a lease is no longer safe, or the
+  // lifeline is cut.
   Exit keep(std::vector<Lease>& leases) {
     std::vector<Standing> known(leases.size(), Standing::kHeld);
+    lifeline_.begin_holding();
     bool is_orphan = false;  // As of before the last look for a signal, which asks for a release.
     do {
       for (std::size_t i = 0; i < leases.size(); ++i) {
@@ -77,11 +79,11 @@ class Keeper {
       scribes_.check();
       if (output_is_lost()) exit_now(scribes_, Exit::kUnknown);
       if (is_orphan) {
-        // It does not release, since a starter's workers may rely on the last safe_for_ms.
-        warn("tidelock: the program that started this has gone, so the lease is left to expire\n");
+        // It does not release, since the program's workers may rely on the last safe_for_ms.
+        warn("tidelock: the program that this serves has gone, so the lease is left to expire\n");
         exit_now(scribes_, Exit::kUnknown);
       }
-      is_orphan = abandoned() && !awaits_a_starter();
+      is_orphan = lifeline_.is_cut();
     } while (!doorbell_.wait());
     return release(leases);
   }
@@ -91,17 +93,6 @@ class Keeper {
 
  private:
   static constexpr Duration kLastLines = 100ms;
-
-  // Has the doorbell ring at the exit of a starter that still runs. Starters that cannot be watched
-  // count as running.
-  bool awaits_a_starter() {
-    const auto running = std::ranges::find_if(starters_, &server::Process::running);
-    if (running == starters_.end() && !starters_.empty()) return false;
-    if (awaited_fd_ >= 0) doorbell_.forget(awaited_fd_);
-    awaited_fd_ = starters_.empty() ? -1 : running->fd();
-    if (awaited_fd_ >= 0) doorbell_.ring_when_readable(awaited_fd_);
-    return true;
-  }
 
   Exit release(std::vector<Lease>& leases) {
     const Lease& first_to_end = *std::ranges::min_element(leases, {}, &Lease::safe_until);
@@ -127,9 +118,8 @@ class Keeper {
 
   const Options& options_;
   Doorbell& doorbell_;
-  std::vector<server::Process> starters_ = find_starters();
   Scribes scribes_;
-  int awaited_fd_ = scribes_.abandoned_fd();
+  Lifeline lifeline_;
   std::mutex exiting_;
   bool interrupted_ = false;
   std::jthread deadline_;  // For a release that gets no answer.
@@ -152,6 +142,7 @@ struct Granting {
   // Lets a successor adopt a lease that is held. Off, since a holder's output often goes to a log.
   // Use it for a runner that restarts. There is no gain to measure. See journal/adoption.md.
   bool shows_handle = false;
+  Lifeline::Choice lifeline;
   Access access;
 
   void declare_terms(CLI::App& app) {
@@ -162,15 +153,17 @@ struct Granting {
     app.add_flag("--hold", hold,
                  "Keep renewing, and release when interrupted. Exits 1 as soon as it is not safe");
     app.add_flag("--show-handle", shows_handle, "With --hold, print the handle too, for `adopt`");
+    lifeline.declare(app);
     access.declare(app);
   }
 
   // `ask` makes the call, given a Client and LeaseOptions. `names` label what is printed.
   template <class T>
   Exit obtain(const Options& options, const std::vector<std::string>& names, auto ask) const {
+    lifeline.check(hold);
     Doorbell doorbell;
     if (!hold) return take<T>(options, names, ask, doorbell, nullptr);
-    Keeper keeper(options, doorbell);
+    Keeper keeper(options, doorbell, lifeline);
     Exit exit{};
     try {
       exit = take<T>(options, names, ask, doorbell, &keeper);
@@ -244,6 +237,7 @@ struct Campaign : Acquire {
     terms.wait = LeaseOptions::kForever;
     app.add_option("name", name, "The election's name")->required();
     add_terms(app, terms);
+    lifeline.declare(app);
     access.declare(app);
   }
 };

@@ -14,7 +14,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor
 from contextvars import Context, ContextVar, copy_context
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from ._introspection import (
     Task,
@@ -28,11 +28,8 @@ from ._introspection import (
 )
 from ._jobs import Job
 from ._native import now
-from ._scopes import Member, Scope, blocks_of
+from ._scopes import BlockView, Member, Scope, blocks_of
 from ._vital import vital
-
-if TYPE_CHECKING:
-    from ._block import Block
 
 _CANCELS_PER_TURN = 256  # Other tasks get their turn in between.
 _RECANCEL_AFTER = 0.005  # A task that swallows every cancellation must not make the loop spin.
@@ -80,7 +77,7 @@ class Gate:
         self._members = weakref.WeakKeyDictionary[Task, Member]()
         self._running: Member | None = None
         # The blocks to review before the first step after a time, and a heap of their keys.
-        self._reviews: dict[int, Block] = {}
+        self._reviews: dict[int, BlockView] = {}
         self._review_times: list[tuple[float, int]] = []
         self._keys = itertools.count()
         self._to_stop = collections.deque[Member]()
@@ -301,7 +298,7 @@ class Gate:
         elif not task.cancelling() or now() >= scope.limit:
             self.cancel(member)
 
-    def review_at(self, moment: float, block: "Block") -> int:
+    def review_at(self, moment: float, block: BlockView) -> int:
         """After a stall, steps that were ready run before any timer. Returns a key."""
         self._reviews[key := next(self._keys)] = block
         heapq.heappush(self._review_times, (moment, key))

@@ -5,15 +5,12 @@ import math
 import threading
 from collections.abc import Callable
 from concurrent.futures import Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from ._introspection import is_shielded
 from ._native import now
 from ._process_call import ProcessCall, Term, was_declined
-from ._scopes import Member
-
-if TYPE_CHECKING:
-    from ._block import Block
+from ._scopes import BlockView, Member
 
 _UNKNOWN_EXECUTOR = (
     "a {} might begin this job after the lease has passed on; use a ThreadPoolExecutor or a "
@@ -37,7 +34,7 @@ class Job:
     _process_call: ProcessCall | None = None
     shielded = False
 
-    def __init__(self, blocks: list["Block"], creator: Member | None) -> None:
+    def __init__(self, blocks: list[BlockView], creator: Member | None) -> None:
         self._blocks, self._creator, self._submitted_at = blocks, creator, now()
         self._creators_own = set(creator.entered if creator else ())
         self._follows_doubt = any(block.doubted_since(self._submitted_at) for block in blocks)
@@ -76,7 +73,7 @@ class Job:
         self._future.add_done_callback(self._on_done)
         return self._future
 
-    def stop_for(self, block: "Block") -> None:
+    def stop_for(self, block: BlockView) -> None:
         if not self._is_stopped_by(block):
             return self._spare_call_if_shielded()
         if self._claim():
@@ -93,7 +90,7 @@ class Job:
             if block.doubted_since(self._submitted_at):
                 block.wake()
 
-    def _is_stopped_by(self, block: "Block") -> bool:
+    def _is_stopped_by(self, block: BlockView) -> bool:
         """For any thread. A job that is submitted in doubt has as long as its task had then."""
         # A `shield` leaves no trace once its caller has been cancelled.
         if is_shielded(self._future):
@@ -106,10 +103,10 @@ class Job:
             return False
         return self._is_bound_by(block)
 
-    def _is_bound_by(self, block: "Block") -> bool:
+    def _is_bound_by(self, block: BlockView) -> bool:
         return block in self._creators_own or not (self._creator and self._creator.is_spared())
 
-    def _grace(self, block: "Block") -> float:
+    def _grace(self, block: BlockView) -> float:
         """A clean-up may begin until the time to wind down is over, once that has been set."""
         return block.limit if self._cleans_up and block.limit < math.inf else -math.inf
 

@@ -1,14 +1,48 @@
 """The record of which tasks belong to which blocks."""
 
+import asyncio
 import math
 import weakref
 from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING
+from typing import Any, Protocol
 
 from ._introspection import Task, is_shielded
+from ._shared_time import Address
 
-if TYPE_CHECKING:
-    from ._block import Block
+
+class BlockView(Protocol):
+    """All that scopes, jobs and the gate need of a block. `_block.Block` says what each means."""
+
+    scopes: "weakref.WeakSet[Scope]"
+    jobs: set[Any]
+    over: bool
+    unsafe_at: float
+    limit: float
+
+    @property
+    def loop(self) -> asyncio.AbstractEventLoop: ...
+
+    @property
+    def given_up(self) -> bool: ...
+
+    @property
+    def safe_until(self) -> float: ...
+
+    @property
+    def margin_of_doubt(self) -> float: ...
+
+    @property
+    def is_fenced(self) -> bool: ...
+
+    def shared_safe_until(self) -> Address: ...
+
+    def doubted_since(self, moment: float) -> bool: ...
+
+    def wake(self) -> None: ...
+
+    def review(self) -> None: ...
+
+    def outlive(self, task: Task) -> None: ...
 
 
 class Scope:
@@ -17,7 +51,7 @@ class Scope:
     A task is listed only in the scope that it was born in, however many blocks that has.
     """
 
-    def __init__(self, parent: "Scope | None", block: "Block") -> None:
+    def __init__(self, parent: "Scope | None", block: BlockView) -> None:
         self.block = block
         self.parent: Scope | None = None
         self.inner = weakref.WeakSet[Scope]()
@@ -65,14 +99,14 @@ class Scope:
             each.stale = False
 
 
-def nest(blocks: Iterable["Block"]) -> Scope | None:
+def nest(blocks: Iterable[BlockView]) -> Scope | None:
     scope = None
     for block in blocks:
         scope = Scope(scope, block)
     return scope
 
 
-def blocks_of(scope: Scope | None) -> list["Block"]:
+def blocks_of(scope: Scope | None) -> list[BlockView]:
     """Outermost first."""
     blocks = []
     while scope:
@@ -81,7 +115,7 @@ def blocks_of(scope: Scope | None) -> list["Block"]:
     return blocks[::-1]
 
 
-def scopes_within(block: "Block", unless_swept_for: str = "") -> Iterator[Scope]:
+def scopes_within(block: BlockView, unless_swept_for: str = "") -> Iterator[Scope]:
     """Skipping what another block has swept keeps the cost from being blocks times tasks."""
     todo = list(block.scopes)
     while todo:
@@ -102,12 +136,16 @@ class Member:
     handing_over = 0  # Its calls of `transfer` or `release` that are under way,
     awaiting_handover = 0  # and those, its own included, that it is waiting for.
     turns_of_grace = 0  # A stop waits this long, while the answer of such a call is passed up.
-    opted_out: frozenset["Block"] | None = None  # In `outside()`: the blocks it had entered before.
+    opted_out: frozenset[BlockView] | None = (
+        None  # In `outside()`: the blocks it had entered before.
+    )
 
     def __init__(self, task: Task, born: Scope | None, creator: "Member | None") -> None:
         self.task, self.born, self.creator = weakref.ref(task), born, creator
         self.children: set[Member] = set()  # Those that were born in a block, and have not ended.
-        self.entered: dict[Block, Scope] = {}  # The blocks that it is the host of, outermost first.
+        self.entered: dict[
+            BlockView, Scope
+        ] = {}  # The blocks that it is the host of, outermost first.
         self._scope, self._has_gap = born, False
         self.born_in_clean_up = bool(creator and creator.told)  # Its first step clears this.
         if born:
@@ -143,10 +181,10 @@ class Member:
             return self.scope
         return nest(block for block in self.entered if block not in self.opted_out)
 
-    def enter(self, block: "Block") -> None:
+    def enter(self, block: BlockView) -> None:
         self.entered[block] = self._scope = Scope(self.scope, block)
 
-    def leave(self, block: "Block") -> None:
+    def leave(self, block: BlockView) -> None:
         if not (scope := self.entered.pop(block, None)):
             return
         if scope is self._scope:

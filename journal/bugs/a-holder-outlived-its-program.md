@@ -29,9 +29,11 @@ The time between the grant and the closing would often tell them apart, but a sc
 **Cost.** Under another user, a program that a shell started looks like `head` in `$(head -1 < <(...))`, so the lease lasts as long as that shell. A shell of the first user that only waits for `su` looks like the script, and keeps the lease for ever.
 `run` has none of these limits.
 
-## The guesses were deleted
+## The caller can name what the lease serves
 
-All of the above describes 0.4.0. Since no rule tells those rows apart, the caller now names what the lease serves: a process with `--while-pid`, or the output's reader with `--while-read`. The walk through `/proc` is gone.
+Since no rule tells those rows apart, a caller in one of them names a process with `--while-pid`, or the output's reader with `--while-read`. Either replaces the walk through `/proc`.
+
+b36f8a9e deleted that walk, and was undone. Every default that could take its place is worse:
 
 | with neither flag, end with | verdict |
 |---|---|
@@ -39,8 +41,8 @@ All of the above describes 0.4.0. Since no rule tells those rows apart, the call
 | the parent, or the session's leader | The same, once a subshell or a detached worker has passed the grant up and exited. |
 | standard input | It is at its end from the start under cron. |
 | an error, if the output is a pipe | Under cron it is one, and under systemd a socket. |
-| only a signal | Chosen, as the only one that never gives a name two workers. `etcdctl lock` does the same. |
+| only a signal, as in b36f8a9e | It is safe, but every killed script that follows 0.4.0's manual would silently keep its lease for ever. |
 
-**Cost.** A holder with neither flag now outlives a killed program even where 0.4.0 guessed right. Such a script must add `--while-pid $$`.
+**Cost.** With neither flag, the rows above still keep their leases.
 
-**Tests.** `test_a_holder_ends_…`, `test_a_holder_in_its_own_pid_namespace…` and `test_a_lifeline_that_cannot_be_followed_is_refused` in `holders_test.py`. `test_a_holder_outlasts_a_detached_worker…` shows that worker.
+**Tests.** `test_a_holder_ends_…`, `test_a_holder_under_another_user…` and `test_a_lifeline_that_cannot_be_followed_is_refused` in `holders_test.py`. Those of a daemon, a PID namespace and a killed reader pass a flag. `test_a_holder_outlasts_a_detached_worker…` shows that worker.

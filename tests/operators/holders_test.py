@@ -61,8 +61,8 @@ class Holders(Running):
                 'line=$(head -1 < <(%s | head -1))', 'line=$(sed 1q <(%s | head -1))', 'line=$(head -1 < <(%s &))']
         verbs = itertools.cycle(["acquire {} --hold", "campaign {}", "acquire-all {0} {0}/more --hold"])
         names = [f"job/{index}" for index in range(len(ways))]
-        for way, verb, name, flag in zip(ways, verbs, names, itertools.cycle(["", "--while-pid $$"])):
-            command = f'"$0" {verb.format(name)} {flag} --ttl 6s --timeout 60s'
+        for way, verb, name in zip(ways, verbs, names):
+            command = f'"$0" {verb.format(name)} --ttl 6s --timeout 60s'
             self.assertIn(b"token=", self.script(way % command + '; echo "$line"; read').stdout.readline())
         script = self.script('exec 3<&0; (read -r line < <("$0" campaign job/last --ttl 6s --timeout 60s);'
                              ' echo "$line"; read <&3) & wait')
@@ -82,22 +82,21 @@ class Holders(Running):
     def test_a_holder_ends_with_its_script_though_its_parent_exited_at_once(self):
         script = self.script('for name in one two; do read -r line < <(parent=$BASHPID;'
                              ' (while [ -e /proc/$parent/cwd ]; do sleep 0.1; done;'
-                             ' exec "$0" campaign $name --while-pid $$ --ttl 10m --timeout 60s) &); done; echo "$line"; read')
+                             ' exec "$0" campaign $name --ttl 10m --timeout 60s) &); done; echo "$line"; read')
         self.assertIn(b"token=", script.stdout.readline())
         self.holders_end_only_with(script.pid, "one", "two")
 
-    def first_line_reader(self, prelude=""):
+    def first_line_reader(self, prelude="", argument="", flags="[]"):
         """Returns the id of a Python program that has started a holder, read its grant and closed the pipe."""
         (self.folder / "reader.py").write_text(f"""import os, subprocess, sys, time
 {prelude}
-holder = subprocess.Popen([sys.argv[1], "campaign", "job", "--while-pid", str(os.getpid()), "--ttl", "10m", "--timeout", "60s"],
-                          stdout=subprocess.PIPE)
+holder = subprocess.Popen([sys.argv[1], "campaign", "job", *{flags}, "--ttl", "10m", "--timeout", "60s"], stdout=subprocess.PIPE)
 assert b"token=" in holder.stdout.readline()
 holder.stdout.close()
 print(os.getpid(), flush=True)
 sys.stdin.read()
 holder.kill()""")
-        return int(self.script('python3 reader.py "$0"; read').stdout.readline())
+        return int(self.script(f'python3 reader.py "$0" {argument}; read').stdout.readline())
 
     def test_a_holder_outlasts_a_detached_worker_that_passed_its_grant_up(self):
         (self.folder / "program.py").write_text("""import os, subprocess, sys
@@ -121,7 +120,11 @@ sys.stdin.read()""")
 
     def test_a_holder_ends_with_a_daemon(self):
         daemonize = "first = os.getpid()\nif os.fork(): os._exit(0)\nos.setsid()\nwhile os.getppid() == first: time.sleep(0.01)"
-        self.holders_end_only_with(self.first_line_reader(prelude=daemonize), "job")
+        daemon = self.first_line_reader(prelude=daemonize, flags='["--while-pid", str(os.getpid())]')
+        self.holders_end_only_with(daemon, "job")
+
+    def test_a_holder_ends_with_a_program_that_names_an_open_file(self):
+        self.holders_end_only_with(self.first_line_reader(argument="--log=/dev/fd/2"), "job")
 
     def test_a_waiter_ends_with_the_process_that_it_names(self):
         self.must("acquire", "printer", "--ttl", "10m", "--timeout", "60s")
@@ -145,7 +148,7 @@ sys.stdin.read()""")
 
     @unittest.skipUnless(os.getuid() == 0, "only root can change its user")
     def test_a_holder_under_another_user_ends_with_its_script(self):
-        words = "--while-pid $$ --ttl 10m --timeout 60s"
+        words = "--ttl 10m --timeout 60s"
         script = self.script(f"""set -e; cp "$0" copy; chmod a+rx . copy tidelock.toml; chown nobody client.key
             read -r line < <(/sbin/runuser -u nobody -- ./copy campaign one {words})
             read -r line < <(su nobody -s /bin/sh -c "./copy campaign two {words}")
@@ -210,7 +213,7 @@ sys.stdin.read()""")
             self.assertEqual(eventually(its_exit), "4\n")
             self.assertLess(time.monotonic() - killed_at, 30)
 
-        holders_exit, holders_reader = start("acquire", "printer", "--hold", "--while-read")
+        holders_exit, holders_reader = start("acquire", "printer", "--hold")
         self.assertIn(b"token=", holders_reader.stdout.readline())
         waiters_exit, waiters_reader = start("campaign", "printer")
         eventually(lambda: self.shows("waiter_count=1"))

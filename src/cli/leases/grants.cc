@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/error.h"
 #include "cli/leases/access.h"
 #include "cli/leases/doorbell.h"
 #include "cli/leases/lifeline.h"
@@ -47,12 +48,15 @@ std::jthread exit_at(Clock::time_point time, Exit exit) {
 class Keeper {
  public:
   Keeper(const Options& options, Doorbell& doorbell, const Lifeline::Choice& choice)
-      : options_(options), doorbell_(doorbell), lifeline_(choice, scribes_, doorbell) {
+      : options_(options), doorbell_(doorbell), lifeline_(choice, doorbell) {
     doorbell.ring_when_readable(scribes_.fd());
+    doorbell.ring_when_readable(scribes_.abandoned_fd());
   }
 
   // Whether nobody is left to hear of a grant.
-  [[nodiscard]] bool abandoned() const { return scribes_.abandoned() || lifeline_.is_cut(); }
+  [[nodiscard]] bool abandoned() const {
+    return scribes_.abandoned() || lifeline_.named_process_has_exited();
+  }
 
   // For any thread.
   void exit_if_unsafe(Token token, Standing standing) {
@@ -66,7 +70,6 @@ class Keeper {
   // lifeline is cut.
   Exit keep(std::vector<Lease>& leases) {
     std::vector<Standing> known(leases.size(), Standing::kHeld);
-    lifeline_.begin_holding();
     bool is_orphan = false;  // As of before the last look for a signal, which asks for a release.
     do {
       for (std::size_t i = 0; i < leases.size(); ++i) {
@@ -83,7 +86,7 @@ class Keeper {
         warn("tidelock: the program that this serves has gone, so the lease is left to expire\n");
         exit_now(scribes_, Exit::kUnknown);
       }
-      is_orphan = lifeline_.is_cut();
+      is_orphan = lifeline_.is_cut(scribes_);
     } while (!doorbell_.wait());
     return release(leases);
   }
@@ -118,8 +121,8 @@ class Keeper {
 
   const Options& options_;
   Doorbell& doorbell_;
-  Scribes scribes_;
   Lifeline lifeline_;
+  Scribes scribes_;
   std::mutex exiting_;
   bool interrupted_ = false;
   std::jthread deadline_;  // For a release that gets no answer.
@@ -160,7 +163,9 @@ struct Granting {
   // `ask` makes the call, given a Client and LeaseOptions. `names` label what is printed.
   template <class T>
   Exit obtain(const Options& options, const std::vector<std::string>& names, auto ask) const {
-    lifeline.check(hold);
+    if (!hold && (lifeline.process || lifeline.reader)) {
+      throw Error("--while-pid and --while-read need --hold");
+    }
     Doorbell doorbell;
     if (!hold) return take<T>(options, names, ask, doorbell, nullptr);
     Keeper keeper(options, doorbell, lifeline);

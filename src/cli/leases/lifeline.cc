@@ -3,9 +3,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <limits>
 
 #include "base/error.h"
+#include "cli/leases/starters.h"
 
 namespace tidelock::cli {
 
@@ -20,33 +22,44 @@ void Lifeline::Choice::declare(CLI::App& app) {
       ->excludes(by_process);
 }
 
-void Lifeline::Choice::check(bool holds) const {
-  if (!holds && (process || reader)) throw Error("--while-pid and --while-read need --hold");
-  struct stat output {};
-  if (reader && (::fstat(STDOUT_FILENO, &output) != 0 ||
-                 !(S_ISFIFO(output.st_mode) || S_ISSOCK(output.st_mode)))) {
-    throw Error("--while-read needs a pipe or a socket as the output; or else use --while-pid");
+Lifeline::Lifeline(const Choice& choice, Doorbell& doorbell)
+    : choice_(choice), doorbell_(doorbell) {
+  if (choice.reader) {
+    struct stat output {};
+    if (::fstat(STDOUT_FILENO, &output) != 0 ||
+        !(S_ISFIFO(output.st_mode) || S_ISSOCK(output.st_mode))) {
+      throw Error("--while-read needs a pipe or a socket as the output; or else use --while-pid");
+    }
+  } else if (choice.process) {
+    std::optional process = server::Process::adopt(*choice.process);
+    if (!process || !process->running()) {
+      throw Error("--while-pid names process {}, which is not running in this PID namespace",
+                  *choice.process);
+    }
+    doorbell.ring_when_readable(process->fd());
+    processes_.push_back(std::move(*process));
+  } else {
+    processes_ = find_starters();
   }
 }
 
-Lifeline::Lifeline(const Choice& choice, const Scribes& scribes, Doorbell& doorbell)
-    : scribes_(scribes), doorbell_(doorbell), follows_reader_(choice.reader) {
-  doorbell.ring_when_readable(scribes.abandoned_fd());
-  if (!choice.process) return;
-  process_ = server::Process::adopt(*choice.process);
-  if (!process_ || !process_->running()) {
-    throw Error("--while-pid names process {}, which is not running in this PID namespace",
-                *choice.process);
+bool Lifeline::named_process_has_exited() const {
+  return choice_.process && !processes_.front().running();
+}
+
+bool Lifeline::is_cut(const Scribes& scribes) {
+  if (named_process_has_exited()) return true;
+  if (!scribes.abandoned()) return false;
+  if (choice_.reader) return true;
+  const auto running = std::ranges::find_if(processes_, &server::Process::running);
+  if (running == processes_.end() && !processes_.empty()) return true;
+  // Starters that cannot be watched count as running. A named process is watched already.
+  if (const int before = awaited_fd_.value_or(scribes.abandoned_fd()); before >= 0) {
+    doorbell_.forget(before);
   }
-  doorbell.ring_when_readable(process_->fd());
-}
-
-bool Lifeline::is_cut() const {
-  return follows_reader_ ? scribes_.abandoned() : process_ && !process_->running();
-}
-
-void Lifeline::begin_holding() {
-  if (!follows_reader_) doorbell_.forget(scribes_.abandoned_fd());
+  awaited_fd_ = processes_.empty() || choice_.process ? -1 : running->fd();
+  if (*awaited_fd_ >= 0) doorbell_.ring_when_readable(*awaited_fd_);
+  return false;
 }
 
 }  // namespace tidelock::cli

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "cli/leases/access.h"
 #include "cli/leases/doorbell.h"
@@ -9,31 +10,34 @@
 
 namespace tidelock::cli {
 
-// What tells a holder that the program which it serves has gone. The caller names it, since a
-// killed program looks like a worker that has passed the grant on and exited. With none named it
-// is never cut. See journal/bugs/a-holder-outlived-its-program.md.
+// What tells a holder that the program which it serves has gone. Unless the caller names a process
+// or the output's reader, that is when the output has no reader and the starters have exited.
 class Lifeline {
  public:
   struct Choice {
+    // Ends the renewals with this process, even a daemon. Off, since only the caller knows which
+    // process lasts as long as the work. Use it when the starters cannot be found. There is no gain
+    // to measure. See journal/bugs/a-holder-outlived-its-program.md.
     std::optional<pid_t> process;
+    // Ends them with the output's reader. Off, since a script may read the grant, close the pipe
+    // and work on. Use it for `--hold | worker`, or across PID namespaces. There is no gain to
+    // measure. See the same entry.
     bool reader = false;
 
     void declare(CLI::App& app);
-    void check(bool holds) const;  // Call it before the Scribes take the output. Throws Error.
   };
 
-  // Has the doorbell ring when it is cut, and when the output's reader goes. Throws Error.
-  Lifeline(const Choice& choice, const Scribes& scribes, Doorbell& doorbell);
+  Lifeline(const Choice& choice, Doorbell& doorbell);  // Make it before the Scribes. Throws Error.
 
-  [[nodiscard]] bool is_cut() const;
-  // A script may read the grant and close the pipe, so from now on that alone rings no bell.
-  void begin_holding();
+  [[nodiscard]] bool named_process_has_exited() const;
+  // For a holder. If it is not cut, the doorbell rings when it may be.
+  [[nodiscard]] bool is_cut(const Scribes& scribes);
 
  private:
-  const Scribes& scribes_;
+  Choice choice_;
   Doorbell& doorbell_;
-  bool follows_reader_;
-  std::optional<server::Process> process_;
+  std::vector<server::Process> processes_;  // The one that was named, or else the starters.
+  std::optional<int> awaited_fd_;           // Until it is set, the doorbell awaits the reader.
 };
 
 }  // namespace tidelock::cli

@@ -1,45 +1,41 @@
 # The longest TTL that a recovery waits out
 
 **Problem.** A recovery grants nothing until every old holder has stopped believing, so it must know the longest TTL. It took the highest number that it could find: in the backup, on the disks,
-in its configuration, and in a record beside the key. All four can be older than a raise of `max_ttl`. Two independent tests each gave a lease [two holders for 27 s](bugs/a-restore-that-missed-a-raise.md) that way.
-A new cluster guessed too: [a founder](bugs/a-founder-that-started-late.md) took the word of an `init` up to a day old that nobody held a lease.
+in its configuration, and in a file beside the key. All four can be older than a raise of `max_ttl`. Two independent tests each gave a lease [two holders for 27 s](bugs/a-restore-that-missed-a-raise.md) that way.
+Release 0.4.0 then trusted one record, `cluster.longest-ttl`, which no raise was meant to pass by. Four ways past it were found, and one gave two holders for 48 s.
 
-**The rule.** A recovery waits for the worst, unless what it reads cannot be stale. Only the operator's order to the running cluster, `shorten-wait`, cuts that wait.
+**The rule.** A recovery that cannot prove the longest TTL grants nothing until `shorten-wait --longest-ttl`. Only [a founder](proof-of-a-first-start.md) proves anything: that there was no lease at all.
+So `restore` and `accept-loss` always wait for the operator. The wait is a year, the highest `max_ttl` that any cluster accepts, so no format or logged result changed.
 
-| what it reads | why that cannot be stale |
+What the disks, the backup and the files know is still used twice. The command prints the highest `max_ttl` among them, and `shorten-wait` refuses a TTL below that of a lease which they hold.
+
+## Why no record is proof
+
+We set out to mend the record, and to trust it wherever nothing could have passed it by. That left no case.
+
+| way past the record | could it be closed? |
 |---|---|
-| The cluster's one record, `cluster.longest-ttl` | A raise is written there first, and is refused anywhere else. Its checksum covers the machine's id, the folder, and the file's inode and birth time, so no copy counts. |
-| A founder: "nothing has been granted under these keys" | It counts only if it starts within a minute of the keys, and no other set of disks can grant that soon. |
+| 0.4.0's `--record-is-gone`, given falsely, before or after the upgrade | New servers could refuse that command. But a leader of 0.4.0 takes it during a roll or after a roll-back, and a record does not say whether that has happened. |
+| A backup is restored elsewhere, and that cluster raises `max_ttl`. Then the same backup is restored beside the record. | Only by forbidding such a cluster to raise its limit, for ever. It cannot reach the record, whose site may be cut off. |
+| A raise is lost with its record, but a backup has it. | The same. |
+| The record's machine is rolled back, which is a usual reason for `accept-loss`. | No. Its inode and birth time come back too. |
 
-A backup, a disk, the configuration and `cluster.key.max-ttl-ms` can only lengthen a wait. The worst is a year, the highest `max_ttl` that any cluster accepts, so no format or logged result changed.
+A disk that is verified is no proof either, since its replica [may have been removed first](bugs/raises-that-a-recovery-still-missed.md).
 
-`init` in an earlier cluster's folder obeys the same rule, and a record appears only with new keys or as the last step of a `set-limit` that succeeded. [At first neither held](bugs/records-that-were-stray-or-unread.md).
-
-At first a verified disk counted as proof too. [That was wrong](bugs/raises-that-a-recovery-still-missed.md).
-
-## Options for the longest TTL
+## Options
 
 | option | verdict |
 |---|---|
-| Always write `cluster.key.max-ttl-ms`. | It helps only on the machine where `set-limit` ran. |
-| `restore` refuses without that file. | One that is there can be stale. |
-| Every recovery waits for the operator. | It is as safe, and simpler. But every recovery script would stall, even on the machine that has seen every raise. |
-| Never pass the first `max_ttl`. | A cluster that needs longer leases would have to start over, and 0.3.0 has raised it already. |
-| Pass it only with `--forgo-older-backups`. | Built in 0b4e4329, since it kept every recovery script working, and **undone**. A reviewer pointed out that nobody can keep that word: who loses everything before the next backup restores the one that is left, and is not warned. Nor did it protect a backup of 0.3.0. |
-| **One record that no raise can pass by; the worst without it.** | Chosen. Its word, that the record is gone, is one that the operator can make true. |
+| A constant of ten minutes, which replicas enforce. | It closes every case with no operator. But users hold leases for hours, and disks and backups with longer ones would still need the word. |
+| A ceiling that `init` fixes in the keys. | Start over with a higher one, restore the first cluster's backup, and the wait is short again. |
+| Pass the first `max_ttl` only with `--forgo-older-backups`. | Built in 0b4e4329, and undone. Who loses everything before the next backup restores the one that is left. |
+| One record that no raise can pass by. | Released in 8d013286. It saved the operator one command, beside the record only, and was wrong as above. |
+| **Every recovery waits for the operator.** | Chosen. It was tried in 2f90c474, and declined then because scripts would stall. |
 
-A restore away from the record makes none. Otherwise its cluster could raise `max_ttl` unknown to the first record, beside which the same backup might be restored again. For that reason too, only a `restore` beside the record raises the limit.
-A first version refused such a configuration. `OldBackup.IsRestored…` failed, as any restore into a fresh file would. Now it keeps the backup's `max_ttl`, and says so.
+It deletes the record, its checksum of the machine and the inode, `--record-is-gone`, and five refusals. Any cluster can now raise `max_ttl`, from any machine.
 
-## Options for the first start
+## What it costs
 
-| option | why not |
-|---|---|
-| No founders: every new cluster waits, until `shorten-wait`. | It is the simplest, and `up` could give the order. But every script that runs `init --first`, starts the servers and calls `wait-healthy` would stall for 10 minutes. |
-| `init` leaves a process behind that gives the order once. | Copies that serve in another network do not use it up, so the twin stays. That holds for any order which is given before the start and has no deadline. |
-| The founder counts for `max_ttl`. | Copies can grant sooner, by `shorten-wait`. To hold that back for `max_ttl` would make it useless. |
-| **The founder counts for a minute, which `shorten-wait` sits out.** | Chosen. |
-
-## What is left
-
-A false word, to `shorten-wait`, or by `--first` or `--record-is-gone`, and a predecessor with which a new cluster shares nothing. No server can check a word. But most of these have [a fix that was tried, and declined for its price](what-no-server-can-know.md#where-each-case-stands).
+- A script that runs `restore` or `accept-loss` where `init` ran needs one more command. Everywhere else it needed that already.
+- The operator's word can be false. Away from the record it could before. `set-limit` now says to write the value down, and a raise still reaches every disk first, so that a recovery can name it.
+- The commands of 0.4.0 still trust a record, which this release does not keep up. So a replica deletes the one beside its key when it starts, and so does a raise. One on a machine that does neither must be deleted by hand.

@@ -12,4 +12,4 @@ To end a key in use is worse than a needless grace, so the fix was undone.
 
 **Not tried.** Always give the grace, and let the next rotation end it without `--force`. That would still end such a key unasked, one rotation later.
 
-**Test.** `OldBackup.AKeyThatNobodyHas…` is expected to fail.
+**The fix.** A restore now [suspends every principal](../proof-of-a-first-start.md), which every release heeds. `OldBackup.AKeyThatNobodyHas…` passes.

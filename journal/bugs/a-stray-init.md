@@ -21,3 +21,5 @@ The wait for the operator has [a twin](a-marker-of-a-set-that-never-granted.md).
 So has the revived key. A true first `init` and a second one on machines with no notes read the same files, find the same empty disks, and hear nobody. The first must serve the key that `init` wrote, and the second must refuse it.
 No server can tell them apart. A suspension would only ask the operator, whose script for a first start would confirm the key both times.
 That is no proof that no fix exists, since a first start need not serve the key unasked. The suspension was [tried, and declined](../what-no-server-can-know.md#where-each-case-stands).
+
+**Closed since.** A history with no founder now [ends the first key, and waits for the operator](../proof-of-a-first-start.md).

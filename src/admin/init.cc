@@ -12,18 +12,18 @@
 #include <thread>
 #include <utility>
 
-#include "admin/ended_keys.h"
 #include "admin/operator.h"
 #include "admin/role_key_files.h"
-#include "admin/ttl_record.h"
 #include "base/error.h"
 #include "config/table.h"
+#include "leases/validation.h"
 #include "net/clock.h"
 #include "net/entropy.h"
 #include "net/udp_socket.h"
 #include "seal/key_file.h"
 #include "server/charter.h"
 #include "server/member.h"
+#include "server/old_ttl_record.h"
 #include "storage/posix/directory.h"
 #include "storage/storage.h"
 
@@ -39,7 +39,6 @@ constexpr std::uint16_t kLastPort = 7900;
 constexpr Duration kTimeToMakeDisks = 24h;
 constexpr Duration kLockPatience = 30s;
 constexpr Duration kSurveyPatience = 1s;  // Twice the longest round trip that replicas allow for.
-constexpr leases::Millis kLongestRecordedTtl = 390 * 24h;  // A configuration can wait that out.
 
 bool has_free_ports(const config::Config& config) {
   return std::ranges::all_of(members_of(config), [&](Member member) {
@@ -144,17 +143,10 @@ config::Path max_ttl_file(const config::Config& config) {
   return config.cluster_key.string() + ".max-ttl-ms";
 }
 
-void require_wait_of(leases::Millis earlier, const config::Config& config, leases::Millis wait) {
-  if (earlier <= wait) return;
-  throw Error(
-      "an earlier cluster had its keys here, and leases of up to {}, which this one would not wait "
-      "out. Keep that max_ttl and leave out --first, or delete {} once they have all run out",
-      config::duration_text(earlier), max_ttl_file(config).string());
-}
-
-// The record comes first, so that no key is ever without it.
+// The note comes first, so that no key is ever without it.
 void write_cluster_key(const config::Config& config, const seal::Keyring& keyring) {
-  record_max_ttl(config, config.limits.max_ttl);
+  note_max_ttl(config, config.limits.max_ttl);
+  discard_ttl_record(config);
   write_new_key(config.cluster_key, seal::to_text(keyring));
   write_role_keys(config);
 }
@@ -178,23 +170,10 @@ void note_disk(const config::Config& config, std::uint8_t replica) {
   storage::sync_directory(file.parent_path());
 }
 
-// New keys here must know that they follow this cluster, and must not trust an earlier one's
-// record.
+// New keys here must know that they follow this cluster.
 void note_cluster(const config::Config& config) {
-  const TtlRecord record(config);
-  if (!record.is_writable()) return;
   const std::optional lock = lock_config(config.cluster_key);  // Configurations may share a key.
-  if (record.longest_ttl() && !record.longest_ttl(lineage_of(config))) record.erase();
-  record_max_ttl(config, config.limits.max_ttl);
-}
-
-// A second set of disks waits out its own max_ttl, which must therefore be the first set's too.
-void require_max_ttl_of(const seal::Keyring& keyring, const config::Config& config) {
-  if (std::cmp_equal(config.limits.max_ttl.count(), keyring.max_ttl_ms)) return;
-  throw Error(
-      "{} was made for a max_ttl of {}; set that. For another, wait until every lease that was "
-      "granted under these keys has run out, and then make new keys",
-      config.cluster_key.string(), config::duration_text(leases::Millis(keyring.max_ttl_ms)));
+  note_max_ttl(config, config.limits.max_ttl);
 }
 
 }  // namespace
@@ -287,45 +266,36 @@ void count_tokens_above(const config::Path& file, std::uint64_t token) {
 bool follows_another(const config::Config& config) { return fs::exists(max_ttl_file(config)); }
 
 leases::Millis earlier_max_ttl(const config::Config& config) {
-  const config::Path file = max_ttl_file(config);
   leases::Millis::rep millis = 0;
-  if (fs::exists(file) && (!(std::ifstream(file) >> millis) || millis < 0 ||
-                           leases::Millis(millis) > kLongestRecordedTtl)) {
-    throw Error("cannot read {}; delete it once every earlier cluster's lease has run out",
-                file.string());
-  }
-  return leases::Millis(millis);
+  std::ifstream(max_ttl_file(config)) >> millis;
+  return std::clamp(leases::Millis(millis), 0ms, leases::kWidestLimits.max_ttl);
 }
 
-void record_max_ttl(const config::Config& config, leases::Millis ttl) {
-  if (ttl > earlier_max_ttl(config))
-    replace(max_ttl_file(config), fmt::format("{}\n", ttl.count()));
+void note_max_ttl(const config::Config& config, leases::Millis ttl) {
+  const config::Path file = fs::absolute(max_ttl_file(config));
+  if (ttl <= earlier_max_ttl(config) || ::access(file.parent_path().c_str(), W_OK) != 0) return;
+  replace(file, fmt::format("{}\n", ttl.count()));
 }
 
-void require_wait_for_predecessor(const config::Config& config, leases::Millis wait) {
+void require_no_predecessor(const config::Config& config) {
   if (!follows_another(config)) return;
-  const TtlRecord record(config);
-  const std::optional recorded = record.longest_ttl();
-  require_wait_of(std::max(recorded.value_or(0ms), earlier_max_ttl(config)), config, wait);
-  if (recorded) return;
   throw Error(
-      "an earlier cluster had its keys here, and left no valid {} to say how long its leases were. "
-      "Delete {} once they have all run out",
-      record.file().filename().string(), max_ttl_file(config).string());
+      "an earlier cluster had its keys here, and leases of up to {}, or more if its max_ttl was "
+      "raised elsewhere. Leave out --first, or delete {} once they have all run out",
+      config::duration_text(earlier_max_ttl(config)), max_ttl_file(config).string());
 }
 
-bool create_cluster_key(const config::Config& config, seal::Roles roles) {
+bool create_cluster_key(const config::Config& config, seal::Roles roles, bool with_founders) {
   if (!prepare_for(config.cluster_key)) return false;
   // Running servers follow that file, so a new key would cut them off from the rest.
   if (std::ranges::any_of(config.replicas, holds_data)) {
     throw Error("{} is missing, but this cluster exists already; copy it from another server",
                 config.cluster_key.string());
   }
-  require_wait_for_predecessor(config, std::max(config.limits.max_ttl, config.limits.grants_from));
-  const seal::Keyring keyring = new_keyring(config, roles);
-  const TtlRecord record(config);
-  if (!follows_another(config)) record.erase();  // By the operator's word, those leases are over.
-  record.cover({keyring.lineage(), keyring.tokens_above}, config.limits.max_ttl);
+  seal::Keyring keyring = new_keyring(config, roles);
+  // Every release counts that window from the keys' date.
+  if (!with_founders)
+    keyring.made_at -= std::chrono::ceil<std::chrono::seconds>(kFoundingWindow) + 1s;
   write_cluster_key(config, keyring);
   return true;
 }
@@ -337,15 +307,13 @@ bool create_client_key(const config::Config& config) {
   return true;
 }
 
-void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former,
-                      leases::Millis earlier_ttl) {
+void create_successors_key(const config::Config& config, const std::vector<seal::KeyId>& former,
+                           leases::Millis earlier_ttl) {
   seal::Keyring keyring = new_keyring(config, seal::Roles::kWith);
   keyring.former = former;
-  for (const config::Path& key : {config.client_key, config.cluster_key}) {
-    if (!prepare_for(key)) throw Error("{} exists already", key.string());
-  }
-  record_max_ttl(config, earlier_ttl);  // This cluster may be deleted before those leases end.
-  write_new_key(config.client_key, seal::to_text(keyring.issue(seal::kFirstCredential)));
+  if (!prepare_for(config.cluster_key))
+    throw Error("{} exists already", config.cluster_key.string());
+  note_max_ttl(config, earlier_ttl);  // This cluster may be deleted before those leases end.
   write_cluster_key(config, keyring);
 }
 
@@ -354,9 +322,6 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
   if (holds_data(config.replicas.at(replica))) return false;
   const seal::Keyring keyring = seal::read_keyring(config.cluster_key);
   require_predecessor_of(keyring, config);
-  require_max_ttl_of(keyring, config);
-  require_wait_of(earlier_max_ttl(config), config,
-                  std::max(config.limits.max_ttl, config.limits.grants_from));
   const storage::PosixDisk::Options options = disk_options(config, replica);
   require_no_broken_link(options.directory);
   if (const auto objection = objection_to_remaking(config, replica)) throw Error("{}", *objection);
@@ -390,7 +355,7 @@ std::optional<std::string> objection_to_remaking(const config::Config& config,
 Duration time_left_to_found(const seal::Keyring& keyring) {
   const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
   // The keys' date is rounded down to a second.
-  const auto window = std::chrono::ceil<std::chrono::seconds>(founding_window(keyring)) + 1s;
+  const auto window = std::chrono::ceil<std::chrono::seconds>(kFoundingWindow) + 1s;
   return std::clamp(keyring.made_at + window - now, 0s, window);
 }
 
@@ -407,12 +372,6 @@ std::optional<std::string> objection_to_new_disks(const config::Config& config) 
     return fmt::format(
         "this cluster's keys are over a day old, so it may have granted leases; {}. A new cluster "
         "needs new keys",
-        kAdvice);
-  }
-  if (has_ended_keys(config)) {
-    return fmt::format(
-        "this cluster has revoked keys, which new disks would revive; {}. A new "
-        "cluster needs new keys",
         kAdvice);
   }
   const ClusterStatus status = Operator(config).survey(kSurveyPatience);

@@ -23,13 +23,12 @@ std::optional<config::Path> rewrite_config(const config::Path& file, const confi
 
 // Whether keys have been made in the same place before, even if they are gone.
 [[nodiscard]] bool follows_another(const config::Config& config);
-// The longest lease that their clusters allowed or waited out, or zero.
+// The highest max_ttl that has been noted there, or zero. It proves nothing about other machines.
 [[nodiscard]] leases::Millis earlier_max_ttl(const config::Config& config);
-// Makes sure that a later `restore`, `accept-loss` or `init` here waits out leases of that TTL.
-// Throws Error if it cannot.
-void record_max_ttl(const config::Config& config, leases::Millis ttl);
-// Throws Error unless their TtlRecord shows that no lease was longer than `wait`.
-void require_wait_for_predecessor(const config::Config& config, leases::Millis wait);
+// Does nothing if the key's folder is read-only. Throws Error if it fails otherwise.
+void note_max_ttl(const config::Config& config, leases::Millis ttl);
+// For `--first`. Throws Error if follows_another().
+void require_no_predecessor(const config::Config& config);
 
 // Keeps any other `init` or `restore` of `file` waiting while the result lives, and no other
 // command. Nothing if there is no such file. Throws Error if its own wait is too long.
@@ -37,21 +36,24 @@ void require_wait_for_predecessor(const config::Config& config, leases::Millis w
 
 // These return false if it was there already, and throw Error if they fail.
 bool create_config(const config::Path& file, const config::Config& config);
-bool create_cluster_key(const config::Config& config, seal::Roles roles = seal::Roles::kWith);
+// Unless founders are made with it, nobody need sit out the kFoundingWindow.
+bool create_cluster_key(const config::Config& config, seal::Roles roles = seal::Roles::kWith,
+                        bool with_founders = true);
+// That key works only in a history that a founder begins.
 bool create_client_key(const config::Config& config);
-// Neither may exist. The cluster key comes last, so that no cluster is ever without the other.
-void create_both_keys(const config::Config& config, const std::vector<seal::KeyId>& former,
-                      leases::Millis earlier_ttl);
-// Unless some disk is a founder, the cluster first waits out max_ttl. Only the run that has made
-// the keys can know that nothing was granted under them. It makes founders by giving `before_keys`,
-// a reading of now_counting_suspend().
+// For a restored cluster. It must not exist.
+void create_successors_key(const config::Config& config, const std::vector<seal::KeyId>& former,
+                           leases::Millis earlier_ttl);
+// Unless some disk is a founder, the cluster first waits for `shorten-wait`. Only the run that has
+// made the keys can know that nothing was granted under them. It makes founders by giving
+// `before_keys`, a reading of now_counting_suspend().
 bool create_disk(const config::Config& config, std::uint8_t replica, ByteView snapshot = {},
                  std::optional<Instant> before_keys = std::nullopt);
 // A disk that is missing may only be mounted late, and a second set would know of no lease and no
 // revoked key. So a note beside the cluster key says which disks have been made here.
 [[nodiscard]] std::optional<std::string> objection_to_remaking(const config::Config& config,
                                                                std::uint8_t replica);
-// At most this much is left of the founding_window(), by this machine's date.
+// At most this much is left of the kFoundingWindow, by this machine's date.
 [[nodiscard]] Duration time_left_to_found(const seal::Keyring& keyring);
 // A founder counts only while this holds, which it never does where no marker can be kept.
 [[nodiscard]] bool is_known_unused(const config::Config& config, std::uint8_t replica);

@@ -11,15 +11,12 @@ namespace tidelock::server {
 [[nodiscard]] leases::LoggedLimits limits_of(const ReplicaReport& replica,
                                              const config::Config& config);
 
-// The longest TTL on which any holder can rely. See ttl_to_outlast().
-[[nodiscard]] leases::Millis longest_possible_ttl(const ClusterStatus& status,
-                                                  const config::Config& config);
-
-// The operator's word on a TtlRecord that is not on this machine.
-enum class OtherRecord : std::uint8_t { kMayExist, kIsGone };
+// By the replicas and this machine's files. It only reminds the operator, since all may be old.
+[[nodiscard]] leases::Millis highest_known_max_ttl(const ClusterStatus& status,
+                                                   const config::Config& config);
 
 // Returns the limits before the change. Throws Error for a bad name or value, and ChangeFailed.
 leases::Limits change_limit(Operator& admin, const config::Config& config, std::string_view name,
-                            std::string_view value, OtherRecord other);
+                            std::string_view value);
 
 }  // namespace tidelock::server

@@ -24,18 +24,14 @@ bool has_scratch_marker(const config::Replica& replica) {
 }
 
 config::Config initialized(const config::Path& file, const config::Config& config) {
-  // A refusal must leave no file, or the next run would take the cluster for made.
-  if (!exists(file) && !exists(config.cluster_key)) {
-    require_wait_for_predecessor(config, config.limits.max_ttl);
-  }
   if (!create_config(file, config)) return config::load(file);
   const bool alone = !follows_another(config);
   const std::optional before_keys = net::now_counting_suspend();
-  const bool founders = create_cluster_key(config) && alone;
-  create_client_key(config);
+  const bool founders = create_cluster_key(config, seal::Roles::kWith, alone) && alone;
   for (std::size_t replica = 0; replica < config.replicas.size(); ++replica) {
     create_disk(config, replica, {}, founders ? before_keys : std::nullopt);
   }
+  if (founders && is_known_unused(config, 0)) create_client_key(config);
   return config::load(file);
 }
 

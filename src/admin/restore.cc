@@ -5,12 +5,10 @@
 #include <algorithm>
 #include <numeric>
 
-#include "admin/ended_keys.h"
 #include "admin/init.h"
 #include "admin/members.h"
 #include "admin/old_servers.h"
 #include "admin/succession.h"
-#include "admin/ttl_record.h"
 #include "base/error.h"
 #include "config/limit_keys.h"
 #include "seal/key_file.h"
@@ -91,7 +89,8 @@ void require_unused(const config::Config& config) {
 // of that snapshot that servers do not compare: the backup, the cluster version and the limits.
 std::string name_of_first_state(const config::Config& config, const Backup& backup) {
   const Bytes first = wire::encode(leases::first_config(restored_limits(config, backup)));
-  return fmt::format("{}-{:016x}", backup.checksum, storage::checksum(first, 0));
+  constexpr std::uint64_t kEdition = 1;  // Release 0.4.0 began with the principals' keys in force.
+  return fmt::format("{}-{:016x}", backup.checksum, storage::checksum(first, kEdition));
 }
 
 }  // namespace
@@ -109,17 +108,13 @@ leases::Limits restored_limits(const config::Config& config, const Backup& backu
       config::set_limit(limits, if_new[i].name, if_new[i].text());
     }
   }
-  // The record elsewhere covers what the log allowed. The label has only the backup command's file.
-  if (awaits_the_operator(config.limits.grants_from)) {
-    limits.max_ttl = std::min(limits.max_ttl, backup.state->limits().ttl_ceiling);
-  }
   return limits;
 }
 
 config::Config found_successor(const config::Path& file, const Backup& backup,
                                std::uint64_t tokens_above,
                                const std::vector<std::string>& destroyed) {
-  leases::Limits old = backup.label.limits;
+  const leases::Limits& old = backup.label.limits;
   const std::optional lock = lock_config(file);
   const bool has_file = lock.has_value();
   config::Config config = has_file ? config::load(file) : default_config(file);
@@ -140,29 +135,16 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
         "cluster issued, after the backup too. The backup knows of {}",
         known);
   }
-  // Another cluster may have run here since the backup.
-  const auto waiting = std::chrono::ceil<leases::Millis>(backup.state->census().grants_in);
-  const leases::Millis seen = std::max({old.max_ttl, backup.state->limits().ttl_ceiling,
-                                        earlier_max_ttl(config), leases::outlasted_by(waiting)});
-  const Lineage predecessor{backup.key_ids, old.counts_from};
-  old.max_ttl = ttl_to_outlast(seen, config, predecessor);
   config.limits = successor_limits(config.limits, old, known, tokens_above);
   config.restored_from = name_of_first_state(config, backup);
-
-  // Elsewhere the new cluster gets no record. Its raises would pass by its predecessor's, beside
-  // which the same backup may be restored again. Another cluster's record would mislead `init`.
-  const TtlRecord record(config);
-  const bool has_record = record.longest_ttl(predecessor).has_value();
-  const leases::Millis max_ttl = restored_limits(config, backup).max_ttl;
-  has_record ? record.cover(predecessor, max_ttl) : record.erase();
 
   if (has_file) {
     record_predecessor(file, config);
   } else if (!create_config(file, config)) {
     throw Error("another command has just made {}; nothing was changed", file.string());
   }
-  create_both_keys(config, backup.key_ids, seen);
-  if (has_record) record.cover(lineage_of(config), max_ttl);
+  create_successors_key(config, backup.key_ids,
+                        std::max(old.max_ttl, backup.state->limits().highest_max_ttl()));
   return config;
 }
 
@@ -189,12 +171,6 @@ void restore_disks(const config::Config& config, const Backup& backup,
   require_no_data(config, replicas);
   require_no_halt(config);
   require_predecessor_of(seal::read_keyring(config.cluster_key), config);
-  if (has_ended_keys(config)) {
-    throw Error(
-        "this cluster has revoked keys since the restore, which new disks would revive; start the "
-        "replica with an empty directory, or delete the [predecessor] table and the keys to begin "
-        "anew");
-  }
 
   const Bytes snapshot =
       backup.state->successor_snapshot(config.limits, leases::LeaseMachine::Keys::kNew, {},

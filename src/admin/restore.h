@@ -14,8 +14,7 @@ config::Config found_successor(const config::Path& file, const Backup& backup,
                                std::uint64_t tokens_above,
                                const std::vector<std::string>& destroyed = {});
 
-// Those that were in force, but for any that the file has changed since the backup. Away from the
-// old cluster's TtlRecord, max_ttl rises no higher than the backup knows of.
+// Those that were in force, but for any that the file has changed since the backup.
 [[nodiscard]] leases::Limits restored_limits(const config::Config& config, const Backup& backup);
 
 void restore_disks(const config::Config& config, const Backup& backup,

@@ -237,6 +237,14 @@ Keyring read_keyring(const std::filesystem::path& file) {
 }
 
 PrincipalKey read_principal_key(const std::filesystem::path& file) {
+  // `restore`, and `init` without a founder, leave this file to the operator.
+  if (std::error_code unknown;
+      file.filename() == "client.key" && !exists(file, unknown) && !unknown) {
+    throw Error(
+        "cannot open the key file {0}: No such file or directory. An operator gets it from the "
+        "running cluster, with `tidelock write-principal-key default {0}`",
+        file.string());
+  }
   return read_key_file(file, parse_principal_key);
 }
 

@@ -106,6 +106,9 @@ home.create(*home.wanted)
 expect(not (unready := home.unready()), f"{unready} did not become ready")
 del home.files["tidelock-first-start"]
 need((run := home.pods[REPLICAS[0]].execute("shorten-wait", "--longest-ttl", "1s")).returncode == 0, run.stderr)
+first = home.pods[REPLICAS[0]]
+need((run := first.execute("write-principal-key", "default", "/dev/shm/client.key")).returncode == 0, run.stderr)
+shell(f"{first.enter} cp {first.root}/dev/shm/client.key {keys}")
 proxies = ",".join(f"{home.names[f'proxy-{index}']}:7410" for index in range(3))
 with tidelock.Client(tidelock.Config.at(proxies, keys / "client.key")) as client:
     lease = client.acquire("printer", ttl=300, wait=60)

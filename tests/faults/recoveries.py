@@ -1,13 +1,15 @@
 """D36, D38: a recovery goes ahead, and waits out the longest TTL, wherever that was set."""
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
-from lab import FOLDER, heal, last_line, need, shell, tidelock, verdict, within
+from lab import BINARY, FOLDER, ROOT, heal, last_line, need, shell, tidelock, verdict, within
 from separate_files import Machine, Site
 
 
@@ -55,11 +57,12 @@ def removed_disk() -> None:
     home.must("set-limit", "max_ttl", "1h")
     keep_only(removed, site)
     away, beside = offer_at(removed), offer_at(home)
-    verdict("YOU RUN" in away and "no TTL was above 1h" in beside, f"away from the record {away} Beside it {beside}")
+    verdict("YOU RUN" in away and "YOU RUN" in beside and "known here is 1h," in beside,
+            f"at the removed replica {away} Where max_ttl was raised {beside}")
 
 
 def edited_after_init() -> None:
-    """The record has the value that `init` saw, and the cluster began with a higher one."""
+    """The keys have the value that `init` saw, and the cluster began with a higher one."""
     home = Machine()
     home.must("init", "--first")
     first_text = home.config.read_text()
@@ -72,21 +75,15 @@ def edited_after_init() -> None:
     shell(f"cd {home.folder} && rm -r *.key replica-* && find {home.memory} -mindepth 1 -delete")
     home.config.write_text(first_text)
     said = home.must("restore", FOLDER / "backup")
-    verdict("no TTL was above 1h" in said, last_line(said))
+    verdict("YOU RUN" in said and "known here is 1h," in said, last_line(said))
 
 
 def read_only() -> None:
-    """A record that cannot be written stops a raise. With no record, the operator's word is enough."""
+    """A raise needs no file beside the cluster key."""
     site = Site(max_ttl="1m")
-    home, words = site.replicas[0], ("set-limit", "max_ttl", "1h")
-    for machine in (home, site.desk):
-        shell(f"mount --bind {machine.folder} {machine.folder} && mount -o remount,ro,bind {machine.folder}")
-    beside = home.cli(*words, "--record-is-gone").returncode
-    shell(f"umount {home.folder} && rm {home.folder}/cluster.longest-ttl")
-    warned = within(15, lambda: "CLUSTERS BEFORE IT" in site.desk.cli(*words).stderr)
-    run = site.desk.persist(*words, "--record-is-gone")
-    verdict(beside != 0 and warned and "it was 1m" in run.stdout,
-            f"beside the record: exit {beside}; the refusal names predecessors: {warned}; with the word: {last_line(run.stderr or run.stdout)}")
+    shell(f"mount --bind {site.desk.folder} {site.desk.folder} && mount -o remount,ro,bind {site.desk.folder}")
+    run = site.desk.persist("set-limit", "max_ttl", "1h")
+    verdict("it was 1m" in run.stdout, last_line(run.stderr or run.stdout))
 
 
 def many_closed_ports() -> None:
@@ -115,85 +112,58 @@ def many_closed_ports() -> None:
     verdict(run.returncode == 0, f"restore exited {run.returncode} {last_line(run.stderr)}")
 
 
-def site_without_record() -> Site:
-    """As release 0.3.0 leaves one."""
+def clear_for_up(machine: Machine) -> None:
+    """Deletes its keys, and gives each replica a directory there, so that `up` can run them all."""
+    shell(f"rm {machine.folder}/*.key")
+    machine.config.write_text(re.sub(r'(\d+):7400"\ndata = "data"', r'\1:7400"\ndata = "data-\1"', machine.config.read_text()))
+
+
+def has_no_rival(first: tidelock.Lease, machine: Machine) -> None:
+    """All that the machine can read says 2 s, which a recovery would have waited out within 11 s."""
+    client = need(within(30, lambda: (machine.folder / "client.key").exists() and tidelock.Client(machine.config)), "no client key")
+    need(within(30, lambda: machine.cli("get", "printer").returncode == 0), "the new cluster does not serve")
+    second = within(14, lambda: client.acquire("printer", ttl=2))
+    verdict(first.safe and not second, f"the first holder is safe: {first.safe}; there is a second: {bool(second)}")
+
+
+def raised_at_the_desk(site: Site, program: Path = BINARY, *flags: str) -> tidelock.Lease:
+    """Gives a long lease. Then every server loses its power and its disk."""
+    Machine(program=program).copy_from(site.desk).must("set-limit", "max_ttl", "1h", *flags)
+    first = tidelock.Client(site.desk.config).acquire("printer", ttl=3600)
+    for machine in site.servers():
+        machine.lose_power()
+        machine.lose_disk()
+    return first
+
+
+def start_over(place: str) -> None:
+    """New keys are made where `init` ran, where only a disk was made, or where the old keys had been copied."""
     site = Site(max_ttl="2s")
-    (site.replicas[0].folder / "cluster.longest-ttl").unlink()
-    return site
+    first = raised_at_the_desk(site)
+    machine = {"home": site.replicas[0], "replica": site.replicas[1], "desk": site.desk}[place]
+    clear_for_up(machine)
+    machine.must("init")
+    machine.spawn("up")
+    has_no_rival(first, machine)
 
 
-def refused_raise() -> None:
-    """One operator's raise is refused. Another then makes it, on the same true word."""
-    site = site_without_record()
-    words = ("set-limit", "max_ttl", "1h", "--record-is-gone")
+def earlier_record() -> None:
+    """Release 0.4.0 made the cluster and its record of the longest TTL, and its command passes that record by."""
+    released = ROOT / "build-released-0.4.0/build/tidelock"
+    site = Site(max_ttl="2s", program=need(released.exists() and released, f"{released} is missing"))
+    home = site.replicas[0]
     site.desk.must("backup", FOLDER / "backup")
-    site.replicas[2].stop(signal.SIGTERM)
-    need(within(30, lambda: "First bring back" in site.desk.cli(*words).stderr), "the raise was not refused")
-    site.replicas[2].start()
-    site.desk.must("wait-healthy")
-    Machine().copy_from(site.desk).must(*words)
-    for machine in site.servers():
-        machine.lose_power()
-    shell(f"rm {site.desk.folder}/*.key {site.desk.config}")
-    said = site.desk.must("restore", FOLDER / "backup")
-    verdict("YOU RUN" in said, last_line(said))
-
-
-def start_over(record_is_at_home: bool) -> None:
-    """New keys are made in the folder of `init`, after a raise on another machine."""
-    site = site_without_record()
-    home, words = site.replicas[0], ("set-limit", "max_ttl", "1h", "--record-is-gone")
-    site.desk.must(*words)
-    if record_is_at_home:
-        (site.desk.folder / "cluster.longest-ttl").unlink()
-        home.must(*words)
-    for machine in site.servers():
-        machine.lose_power()
-    shell(f"rm {home.folder}/*.key {home.config}")
-    run = home.cli("init")
-    (home.folder / "cluster.key.max-ttl-ms").unlink()
-    code = home.cli("init").returncode
-    why = "leases of up to 1h" if record_is_at_home else "no valid cluster.longest-ttl"
-    verdict(run.returncode == 2 and why in run.stderr and code == 0,
-            f"init exited {run.returncode} {last_line(run.stderr)}; on the operator's word, {code}")
-
-
-def start_over_at_the_desk() -> None:
-    """New keys are made where the raise made the record, in a folder that had only copies of the old ones."""
-    site = site_without_record()
-    site.desk.must("set-limit", "max_ttl", "1h", "--record-is-gone")
-    shell(f"rm {site.desk.folder}/*.key {site.desk.config}")
-    runs = [site.desk.cli("up", seconds=15)]
-    left = site.desk.config.exists()
-    runs.append(site.desk.cli("init"))
-    verdict(not left and all("leases of up to 1h" in run.stderr for run in runs),
-            f"up and init exited {[run.returncode for run in runs]}; up left a configuration: {left}")
-
-
-def start_over_at_a_replica(has_stale_record: bool) -> None:
-    """New keys are made on a machine that had only made its own disk, after a raise on the machine of `init`."""
-    other = Machine()
-    if has_stale_record:
-        other.must("init", "--first")
-        shell(f"cd {other.folder} && rm -r *.key *.toml replica-*")
-    home = Machine()
-    home.must("init", "--first")
-    other.copy_from(home).must("init", "--replica", 1)
-    up = home.spawn("up")
-    home.must("wait-healthy")
-    home.must("set-limit", "max_ttl", "1h")
-    up.terminate()
-    up.wait()
-    shell(f"cd {other.folder} && rm -r *.key replica-*")
-    run = other.cli("init")
-    (other.folder / "cluster.key.max-ttl-ms").unlink(missing_ok=True)
-    code = other.cli("init").returncode
-    verdict("no valid cluster.longest-ttl" in run.stderr and code == 0,
-            f"init exited {run.returncode} {last_line(run.stderr)}; on the operator's word, {code}")
+    first = raised_at_the_desk(site, released, "--record-is-gone")
+    need((home.folder / "cluster.longest-ttl").exists(), "there is no record")
+    clear_for_up(home)
+    home.program = BINARY
+    home.must("restore", FOLDER / "backup")
+    home.spawn("up")
+    has_no_rival(first, home)
 
 
 def edited_for_the_backup() -> None:
-    """The file of the backup command has a max_ttl that the cluster never had, and so no record knows."""
+    """The file of the backup command has a max_ttl that the cluster never had. The new file's counts."""
     home, new = Machine(), Machine()
     home.must("init", "--first")
     text = home.config.read_text()
@@ -207,11 +177,11 @@ def edited_for_the_backup() -> None:
     new.must("restore", FOLDER / "backup")
     new.spawn("up")
     limits = str(need(within(30, lambda: (run := new.cli("limits", "--json")).returncode == 0 and run.stdout), "no limits"))
-    verdict('"max_ttl_ms":600000,' in limits, limits)
+    verdict('"max_ttl_ms":7200000,' in limits, limits)
 
 
 def lost_raise() -> None:
-    """A record is made after a raise was lost. A backup that has the raise can still be restored elsewhere."""
+    """A raise is lost, but a backup that has it is restored elsewhere. Then a later backup, which lacks it, is restored."""
     site, elsewhere = Site(max_ttl="2s"), Machine()
     home, survivor = site.replicas[0], site.replicas[2]
     survivor.stop(signal.SIGTERM)
@@ -222,37 +192,25 @@ def lost_raise() -> None:
     site.desk.must("backup", FOLDER / "raised")
     survivor.lose_power()
     survivor.lose_disk()
-    shell(f"cp -a {FOLDER}/image/. {survivor.data} && rm {home.folder}/cluster.longest-ttl")
+    shell(f"cp -a {FOLDER}/image/. {survivor.data}")
     keep_only(survivor, site)
     site.accept_loss()
     site.desk.must("shorten-wait", "--longest-ttl", "2s")
-    record = site.desk.folder / "cluster.longest-ttl"
-    need(within(40, lambda: site.desk.must("set-limit", "max_leases", 5000, "--record-is-gone") and record.exists()), "no record")
     site.desk.must("backup", FOLDER / "later")
     for machine in site.servers():
         machine.lose_power()
     elsewhere.must("restore", FOLDER / "raised")
-    need('"1h"' in elsewhere.config.read_text(), "that cluster allows no long lease")
-    shell(f"rm {site.desk.folder}/*.key {site.desk.config}")
-    said = site.desk.must("restore", FOLDER / "later")
-    verdict("YOU RUN" in said or "above 1h" in said, last_line(said))
-
-
-def record_during_the_wait() -> None:
-    """A cluster that was restored away from the record still waits out leases that its log knows nothing of."""
-    site, new = Site(max_ttl="2s"), Machine()
-    site.desk.must("backup", FOLDER / "backup")
-    for machine in site.servers():
-        machine.lose_power()
-    new.must("restore", FOLDER / "backup")
-    up = new.spawn("up")
-    new.must("shorten-wait", "--longest-ttl", "1h")
-    new.must("set-limit", "max_leases", 5000, "--record-is-gone")
+    up = elsewhere.spawn("up")
+    need(within(30, lambda: (elsewhere.folder / "client.key").exists()), "no client key")
+    elsewhere.must("shorten-wait", "--longest-ttl", "2s")
+    holder = tidelock.Client(elsewhere.config)
+    first = need(within(30, lambda: holder.acquire("printer", ttl=3600)), "that cluster grants no long lease")
     up.terminate()
     up.wait()
-    shell(f"cd {new.folder} && rm -r *.key *.toml replica-* && find {new.memory} -mindepth 1 -delete")
-    run = new.cli("init")
-    verdict("no valid cluster.longest-ttl" in run.stderr, f"init exited {run.returncode} {last_line(run.stderr)}")
+    clear_for_up(site.desk)
+    site.desk.must("restore", FOLDER / "later")
+    site.desk.spawn("up")
+    has_no_rival(first, site.desk)
 
 
 def last_writes() -> None:
@@ -404,9 +362,8 @@ def stopped_backup() -> None:
     verdict(code == -signal.SIGTERM and not left, f"backup exited {code}, and left {left}")
 
 
-{"refused-raise": refused_raise, "start-over": lambda: start_over(False), "start-over-beside-record": lambda: start_over(True),
- "start-over-at-the-desk": start_over_at_the_desk, "record-during-the-wait": record_during_the_wait,
- "start-over-at-a-replica": lambda: start_over_at_a_replica(False), "stale-record": lambda: start_over_at_a_replica(True),
+{"start-over": lambda: start_over("home"), "start-over-at-the-desk": lambda: start_over("desk"),
+ "start-over-at-a-replica": lambda: start_over("replica"), "earlier-record": earlier_record,
  "edited-for-the-backup": edited_for_the_backup, "lost-raise": lost_raise,
  "deposed-leader": deposed_leader, "shared-key-folder": shared_key_folder,
  "last-writes": last_writes, "last-writes-elsewhere": last_writes_elsewhere,

@@ -1,4 +1,5 @@
 """Z6, N65: a spare replaces a dead replica and no other, whatever has happened since it started."""
+import re
 import signal
 import sys
 import threading
@@ -252,8 +253,10 @@ def founders() -> None:
     kill_all()
     shell(f"cd {home.folder} && rm -r *.key replica-* && find {home.memory} -mindepth 1 -delete")
     home.config.write_text(first_text)
-    run = home.cli("init")
-    verdict(run.returncode != 0 and "1h" in run.stderr, f"with the shorter max_ttl, a second init exited {run.returncode} {last_line(run.stderr)}")
+    home.must("init")
+    home.spawn("up")
+    wait = need(within(30, lambda: re.search(r"granted for another (\d+)h", home.cli("status").stdout)), "it does not wait for hours")
+    verdict(int(wait[1]) > 1, f"with the shorter max_ttl, a second cluster waits for {wait[1]} h")
 
 
 {"founders": founders, "before-zones": before_zones, "new-address": new_address, "new-address-alone": new_address_alone,

@@ -53,6 +53,7 @@ class Disasters(Configured):
             (self.folder / f"replica-{index}").mkdir()
 
     def expect_a_gap(self):
+        eventually(lambda: self.tidelock("shorten-wait", "--longest-ttl", "10s").returncode == 0)
         self.grant("after")
         story = " ".join(line.get("mark") or line.get("name", "") for line in self.lines())
         self.assertRegex(story, "before.*gap_in_changes.*after")

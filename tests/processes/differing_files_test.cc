@@ -94,7 +94,7 @@ TEST_F(DifferingFiles, ARestoreMakesNoFurtherDiskUnderOtherLimits) {
   ASSERT_THAT(tidelock("backup " + backup), Exits(0, "is whole"));
   lose_disks_and_keys();
   const std::string restore = "restore " + backup;
-  ASSERT_THAT(tidelock(restore), Exits(0, "has served for 1m"));
+  ASSERT_THAT(tidelock(restore), Exits(0, "restored replicas"));
   std::filesystem::remove_all(config.replicas[0].data);
 
   config::Config edited = config::load(file);

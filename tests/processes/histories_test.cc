@@ -3,7 +3,6 @@
 
 #include "admin/backup.h"
 #include "admin/restore.h"
-#include "admin/ttl_record.h"
 #include "base/error.h"
 #include "net/clock.h"
 #include "processes/losing.h"
@@ -23,13 +22,12 @@ class Remaking : public Losing {
   Remaking() { config.limits.max_ttl = 10min; }
 
   void write_config() { std::ofstream(file) << format(config, file); }
-  Lease grant_to_ada() {
-    ada_client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
-    return std::move(
-        ada_client
-            ->acquire("printer", {.ttl = config.limits.max_ttl, .wait = 60s, .auto_renew = false})
-            .wait()
-            .value());
+  Lease grant_to_ada() { return grant_to_ada(config.limits.max_ttl, file); }
+  Lease grant_to_ada(Millis ttl, const config::Path& config_file) {
+    ada_client.emplace(ClientOptions{.config_file = config_file, .retry_for = 60s});
+    return std::move(ada_client->acquire("printer", {.ttl = ttl, .wait = 60s, .auto_renew = false})
+                         .wait()
+                         .value());
   }
   void power_off() {
     client.reset();
@@ -44,8 +42,33 @@ class Remaking : public Losing {
   // Unlike start(), this does not wait for the first grant.
   void power_on() {
     cluster.emplace(file, config, LocalCluster::Options{servers_program});
-    client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
     cluster->await(&ClusterStatus::serving, 60s);
+    write_client_key(file);
+    client.emplace(ClientOptions{.config_file = file, .retry_for = 60s});
+  }
+  void shorten_wait(const std::string& longest_ttl) const {
+    EXPECT_TRUE(eventually(
+        [&] { return tidelock("shorten-wait --longest-ttl " + longest_ttl).exit == 0; }));
+  }
+  // Ada's lease is of an hour, and all that the new cluster can read says 1 s. To wait that out,
+  // and a paused sequencer's session too, would take 10.1 s.
+  void expect_no_rival_of(const Lease& ada) {
+    for (const Instant end = net::now() + 13s; net::now() < end;
+         std::this_thread::sleep_for(100ms)) {
+      const auto bob = client->acquire("printer", {.ttl = 1s}).wait();
+      ASSERT_FALSE(bob) << "there are two holders";
+      ASSERT_THAT(bob.failure().message, HasSubstr("grants nothing"));
+    }
+    EXPECT_TRUE(ada.safe());
+  }
+  // The command runs on a machine that has only copies of the configuration and the cluster key.
+  Lease raise_elsewhere_and_grant_to_ada() {
+    const config::Path desk = folder.path() / "desk";
+    fs::create_directory(desk);
+    for (const config::Path& needed : {file, config.cluster_key}) fs::copy(needed, desk);
+    EXPECT_THAT(tidelock("set-limit max_ttl 1h --config " + (desk / file.filename()).string()),
+                Exits(0, "is now 1h"));
+    return grant_to_ada(1h, file);
   }
   bool grants() { return static_cast<bool>(client->acquire("printer", {.ttl = 1s}).wait()); }
 
@@ -81,7 +104,7 @@ class Init : public Remaking {
     write_config();
     power_on();
     if (!on_copies) age_keys();  // The images must then wait though the window is still open.
-    EXPECT_TRUE(eventually([&] { return tidelock("shorten-wait --longest-ttl 100ms").exit == 0; }));
+    shorten_wait("100ms");
     Lease ada = grant_to_ada();
     power_off();
     config.replicas = on_the_host;
@@ -105,7 +128,7 @@ TEST_F(Init, OneFounderLetsANewClusterGrantAtOnce) {
 
 TEST_F(Init, FirstIsRefusedWhereItWouldMakeNoFounder) {
   write_config();
-  ASSERT_THAT(tidelock("init"), Exits(0, "will grant nothing for its first"));
+  ASSERT_THAT(tidelock("init"), Exits(0, "will grant nothing"));
   delete_disks();
   EXPECT_THAT(tidelock("init --first"), Exits(2, "the run that makes the keys"));
   EXPECT_FALSE(fs::exists(config.replicas[0].data));
@@ -131,6 +154,8 @@ TEST_F(Init, AClusterThatIsMadeAgainWaitsOutOldHoldersAndIssuesHigherTokens) {
     if (new_keys) delete_keys();
     ASSERT_THAT(tidelock("init"), Exits(0, "created"));
     power_on();
+    if (!new_keys) age_keys();
+    shorten_wait("5s");
     Lease bob = await_grant("printer", 5s);
     EXPECT_FALSE(ada.safe()) << new_keys;
     EXPECT_GT(bob.token(), ada.token()) << new_keys;
@@ -157,15 +182,48 @@ TEST_F(Init, MakesNoDiskTwiceSoTheRealOnesResumeWithTheirLeases) {
   EXPECT_EQ(client->get("printer").wait()->holder_count, 1);
 }
 
-TEST_F(Init, MakesNoDiskWithAnotherMaxTtlThanItsKeysHad) {
-  config.limits.max_ttl = 10min;
-  write_config();
-  ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
+TEST_F(Init, ASecondSetOfDisksOutlastsARaiseThatItKnowsNothingOf) {
+  config.limits.max_ttl = 1s;
+  start();
+  const Lease ada = raise_elsewhere_and_grant_to_ada();
+  power_off();
   delete_disks();
+  forget_made_disks(config);
+  ASSERT_THAT(tidelock("init"), Exits(0, "created"));
+  power_on();
+  expect_no_rival_of(ada);
+}
+
+TEST_F(Init, ASecondSetOfDisksOutlastsALeaseThatIsLongerThanItsMaxTtl) {
+  config.limits.max_ttl = 1h;
+  start();
+  const Lease ada = grant_to_ada();
+  power_off();
+  delete_disks();
+  forget_made_disks(config);
   config.limits.max_ttl = 1s;
   write_config();
-  EXPECT_THAT(tidelock("init"), Exits(2, "made for a max_ttl of 10m"));
-  EXPECT_FALSE(fs::exists(config.replicas[0].data));
+  ASSERT_THAT(tidelock("init"), Exits(0, "created"));
+  power_on();
+  expect_no_rival_of(ada);
+}
+
+// Nothing was granted before, so the operator's word is enough, and takes effect at once.
+TEST_F(Init, WithoutAFounderServesAfterTheTwoCommandsThatItPrints) {
+  write_config();
+  const Ran made = tidelock("init --tokens-above 1000");
+  EXPECT_THAT(made, Exits(0, "tidelock shorten-wait --longest-ttl"));
+  EXPECT_THAT(made, Exits(0, "tidelock write-principal-key default " + config.client_key.string()));
+  EXPECT_THAT(tidelock("get x"), Exits(2, "tidelock write-principal-key default"));
+  config = config::load(file);
+  power_on();
+  EXPECT_NE(seal::read_principal_key(config.client_key).credential, seal::kFirstCredential);
+  EXPECT_THAT(tidelock("shorten-wait --longest-ttl 100ms").output, Not(HasSubstr("waiting")));
+  await_grant("printer", 1s);
+  EXPECT_THAT(tidelock("limits --json"), Exits(0, R"("highest_max_ttl_ms":600000)"));
+  ASSERT_THAT(tidelock("set-limit max_ttl 1h"), Exits(0, "is now"));
+  ASSERT_THAT(tidelock("set-limit max_ttl 1m"), Exits(0, "is now"));
+  EXPECT_THAT(tidelock("limits --json"), Exits(0, R"("highest_max_ttl_ms":3600000)"));
 }
 
 TEST_F(Init, AFounderWaitsAfterTheFirstMinute) {
@@ -178,6 +236,21 @@ TEST_F(Init, AFounderWaitsAfterTheFirstMinute) {
   }
   power_on();
   EXPECT_FALSE(grants());
+}
+
+TEST_F(Init, UpReplacesTheClientKeyOfAFounderThatStartsLate) {
+  write_config();
+  ASSERT_THAT(tidelock("init --first"), Exits(0, "client.key"));
+  const std::string first = folder.path() / "first.key";
+  fs::copy(config.client_key, first);
+  for (std::size_t index = 0; index < config.replicas.size(); ++index) {
+    storage::PosixDisk(disk_options(config, index)).note_unused(net::now_counting_suspend() - 61s);
+  }
+  Shell up(fmt::format("exec '{}' up --config '{}' 2>&1", TIDELOCK_PROGRAM, file.string()));
+  EXPECT_TRUE(eventually([&] { return tidelock("get x").exit == 0; }));
+  EXPECT_THAT(tidelock("get x --timeout 60s --key " + first), Exits(2, "this key was revoked"));
+  up.signal(SIGTERM);
+  EXPECT_THAT(up.rest(), HasSubstr("It grants nothing yet"));
 }
 
 // It was written by another clock, as in a time namespace, so its age is unknown.
@@ -211,6 +284,8 @@ TEST_F(Init, AFounderWaitsThoughItsCopyRanWithAnotherMarker) {
   config.limits.max_ttl = 6s;
   const Lease ada = grant_in_containers(/*on_copies=*/true);
   power_on();
+  EXPECT_FALSE(grants());
+  shorten_wait("6s");
   await_grant("printer", 1s);
   EXPECT_FALSE(ada.safe());
 }
@@ -230,18 +305,15 @@ TEST_F(Init, AFounderThatIsRestartedBeforeItsFirstViewStillGrantsAtOnce) {
 TEST_F(Init, SaysThatItWillWaitWhereNoMarkerCanBeKept) {
   for (config::Replica& replica : config.replicas) replica.marker_directory = "/proc";
   write_config();
-  EXPECT_THAT(tidelock("init --first"), Exits(0, "will grant nothing for its first"));
+  EXPECT_THAT(tidelock("init --first"), Exits(0, "will grant nothing"));
 }
 
-TEST_F(Init, NewKeysInTheOldOnesPlaceAreRefusedUnlessTheyWaitAsLong) {
+TEST_F(Init, FirstIsRefusedInTheOldKeysPlace) {
   start();
   power_off();
   delete_disks();
   delete_keys();
   EXPECT_THAT(tidelock("init --first"), Exits(2, "leases of up to 10m"));
-  config.limits.max_ttl = 1s;
-  write_config();
-  EXPECT_THAT(tidelock("init"), Exits(2, "leases of up to 10m"));
   EXPECT_FALSE(fs::exists(config.cluster_key));
 
   fs::remove(config.cluster_key.string() + ".max-ttl-ms");
@@ -270,24 +342,15 @@ TEST_F(Init, NewKeysWaitOutAMaxTtlThatWasRaisedBeforeTheOldOnesFirstStart) {
   delete_keys();
   config.limits.max_ttl = 10min;
   write_config();
-  EXPECT_THAT(tidelock("init"), Exits(2, "leases of up to 1h"));
-}
-
-TEST_F(Init, ARaiseBeforeTheFirstStartDoesNotCountAwayFromTheRecord) {
-  write_config();
-  ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
-  TtlRecord(config).erase();
-  config.limits.max_ttl = 1h;
-  write_config();
+  ASSERT_THAT(tidelock("init"), Exits(0, "created"));
   power_on();
-  const auto lease = client->acquire("printer", {.ttl = 11min}).wait();
-  ASSERT_FALSE(lease);
-  EXPECT_THAT(lease.failure().message, HasSubstr("600000 ms"));
+  const ClusterStatus status = cluster->await(&ClusterStatus::serving, 60s);
+  EXPECT_GT(status.replicas[status.leader().value()]->grants_in, 1h);
 }
 
 TEST_F(Init, AMaxTtlThatIsLoweredBeforeTheFirstStartDoesNotShortenTheWait) {
   write_config();
-  ASSERT_THAT(tidelock("init"), Exits(0, "will grant nothing for its first 10m"));
+  ASSERT_THAT(tidelock("init"), Exits(0, "will grant nothing"));
   config.limits.max_ttl = 1min;
   write_config();
   power_on();
@@ -316,6 +379,7 @@ TEST_F(Init, AMaxTtlOfAYearIsRecordedToo) {
 }
 
 TEST_F(Init, NewKeysElsewhereWaitOutALeaseThatIsLongerThanTheirMaxTtl) {
+  config.limits.max_ttl = 1h;
   start();
   const Lease ada = grant_to_ada();
   power_off();
@@ -326,8 +390,7 @@ TEST_F(Init, NewKeysElsewhereWaitOutALeaseThatIsLongerThanTheirMaxTtl) {
   write_config();
   ASSERT_THAT(tidelock("init"), Exits(0, "created"));
   power_on();
-  ASSERT_GT(await_grant("printer", 1s).token(), ada.token());
-  KNOWN_ISSUE(!ada.safe());
+  expect_no_rival_of(ada);
 }
 
 class Restoring : public Remaking {
@@ -376,12 +439,10 @@ TEST_F(Restoring, TheOldClusterKeyMakesNoDiskAndRunsNoServer) {
   EXPECT_THAT(sequencer.rest(), HasSubstr("an earlier cluster's key"));
 }
 
-// The new site has a copy of the old one's record, from before the raise.
 TEST_F(Restoring, ElsewhereGrantsNothingUntilTheOperatorStatesTheLongestTtl) {
   config.limits.max_ttl = successor.limits.max_ttl = 1s;
   start();
   back_up();
-  fs::copy(TtlRecord(config).file(), site);
   ASSERT_THAT(tidelock("set-limit max_ttl 1h"), Exits(0, "is now 1h"));
   power_off();
   EXPECT_THAT(restore(), Exits(0, "until YOU RUN `tidelock shorten-wait"));
@@ -392,79 +453,71 @@ TEST_F(Restoring, ElsewhereGrantsNothingUntilTheOperatorStatesTheLongestTtl) {
               Exits(0, "granted in 1h"));
 }
 
-TEST_F(Restoring, TrustsNoRecordThatWasPutBackInItsOwnPlace) {
+TEST_F(Restoring, OutlastsARaiseThatWasMadeElsewhereAfterTheBackup) {
+  config.limits.max_ttl = 1s;
   start();
   back_up();
-  const config::Path record = TtlRecord(config).file();
-  fs::copy(record, site / "saved");
-  ASSERT_THAT(tidelock("set-limit max_ttl 1h"), Exits(0, "is now 1h"));
+  const Lease ada = raise_elsewhere_and_grant_to_ada();
   power_off();
   delete_disks();
   delete_keys();
-  fs::copy(site / "saved", record, fs::copy_options::overwrite_existing);
-  EXPECT_THAT(tidelock("restore " + backup), Exits(0, "until YOU RUN"));
+  ASSERT_THAT(tidelock("restore " + backup), Exits(0, "known here is 1s,"));
+  power_on();
+  expect_no_rival_of(ada);
 }
 
-TEST_F(Restoring, CanTrustTheRecordSinceNoRaisePassesItBy) {
-  start();
-  for (const config::Path& needed : {file, config.cluster_key}) fs::copy(needed, site);
-  const std::string there = " --config " + (site / file.filename()).string();
-  EXPECT_THAT(tidelock("set-limit max_ttl 1h" + there), Exits(1, "--record-is-gone"));
-  EXPECT_THAT(tidelock("set-limit max_ttl 1m" + there), Exits(0, "it was 10m"));
-  EXPECT_THAT(tidelock("set-limit max_ttl 10m" + there), Exits(0, "is now"));
-  TtlRecord(config).erase();
-  EXPECT_THAT(tidelock("set-limit max_ttl 1h --record-is-gone" + there), Exits(0, "is now"));
-  EXPECT_THAT(tidelock("set-limit max_ttl 2h" + there), Exits(0, "is now"));
-  EXPECT_THAT(tidelock("set-limit max_ttl 3h"), Exits(1, "--record-is-gone"));
-}
-
-TEST_F(Restoring, OutlastsARaiseThatWasToldFalselyThatTheRecordIsGone) {
+// The first site's files and its backup never hear of the second's leases.
+TEST_F(Restoring, OutlastsARaiseInAnotherClusterFromTheSameBackup) {
+  config.limits.max_ttl = successor.limits.max_ttl = 1s;
   start();
   back_up();
-  for (const config::Path& needed : {file, config.cluster_key}) fs::copy(needed, site);
-  const std::string there = " --config " + (site / file.filename()).string();
-  ASSERT_THAT(tidelock("set-limit max_ttl 1h --record-is-gone" + there), Exits(0, "is now"));
   power_off();
+  ASSERT_THAT(restore(), Exits(0, "restored"));
+  cluster.emplace(new_file, successor, LocalCluster::Options{servers_program});
+  write_client_key(new_file);
+  const std::string there = " --config " + new_file.string();
+  shorten_wait("1s" + there);
+  ASSERT_TRUE(eventually([&] { return tidelock("set-limit max_ttl 1h" + there).exit == 0; }));
+  const Lease ada = grant_to_ada(1h, new_file);
+  power_off();
+
   delete_disks();
   delete_keys();
   ASSERT_THAT(tidelock("restore " + backup), Exits(0, "restored"));
-  KNOWN_ISSUE(config::load(file).limits.grants_from > 1h);
+  power_on();
+  expect_no_rival_of(ada);
 }
 
-// The same backup could be restored once more, somewhere else.
-TEST_F(Restoring, AllowsNoLongerLeaseThanItsBackupKnowsOf) {
+// Its commands would trust that file, though this release raises max_ttl without it.
+TEST_F(Restoring, IsLeftNoRecordThatTheEarlierReleaseWouldTrust) {
+  write_config();
+  ASSERT_THAT(tidelock("init --first"), Exits(0, "created"));
+  const config::Path record = folder.path() / "cluster.longest-ttl";
+  std::ofstream(record) << "600000\n";
   start();
-  back_up();
-  power_off();
-  successor.limits.max_ttl = 1h;
-  ASSERT_THAT(restore(), Exits(0, "restored"));
-  const LocalCluster restored(new_file, successor, {servers_program});
-  client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
-  EXPECT_THAT(client->acquire("printer", {.ttl = 11min}).wait().failure().message,
-              HasSubstr("600000 ms"));
-  EXPECT_THAT(tidelock("set-limit max_ttl 1h --config " + new_file.string()),
-              Exits(1, "--record-is-gone"));
-  client.reset();
+  EXPECT_FALSE(fs::exists(record));
+  std::ofstream(record) << "600000\n";
+  ASSERT_THAT(tidelock("set-limit max_ttl 1h"), Exits(0, "is now 1h"));
+  EXPECT_FALSE(fs::exists(record));
 }
 
-TEST_F(Restoring, BesideTheRecordTakesAHigherMaxTtlWhichTheNextRestoreWaitsOut) {
+TEST_F(Restoring, TakesAHigherMaxTtlWhichTheNextRestoreNames) {
   start();
   back_up();
   for (const Millis max_ttl : {100min, 10min}) {
     power_off();
     delete_disks();
     delete_keys();
-    fs::remove(config.cluster_key.string() + ".max-ttl-ms");
     config.limits.max_ttl = max_ttl;
     write_config();
-    ASSERT_THAT(tidelock("restore " + backup), Exits(0, "has served for 1h41m"));
+    ASSERT_THAT(tidelock("restore " + backup), Exits(0, "known here is 1h40m,"));
     power_on();
     EXPECT_THAT(tidelock("limits --json"),
                 Exits(0, fmt::format(R"("max_ttl_ms":{},)", max_ttl.count())));
   }
 }
 
-TEST_F(Restoring, WhereMaxTtlWasRaisedWaitsItOutWhateverTheFileSaidThen) {
+TEST_F(Restoring, WhereMaxTtlWasRaisedNamesItWhateverTheFileSaidThen) {
   start();
   back_up();
   config.limits.max_ttl = 100min;
@@ -474,24 +527,7 @@ TEST_F(Restoring, WhereMaxTtlWasRaisedWaitsItOutWhateverTheFileSaidThen) {
   power_off();
   delete_disks();
   delete_keys();
-  EXPECT_THAT(tidelock("restore " + backup), Exits(0, "has served for 1h41m"));
-}
-
-TEST_F(Restoring, WaitsOutALongerMaxTtlThatWasInUseInItsPlace) {
-  start();
-  back_up();
-  power_off();
-  successor.limits.max_ttl = config.limits.max_ttl;
-  config = successor;
-  config.limits.max_ttl = 1h;
-  std::ofstream(new_file) << format(config, new_file);
-  ASSERT_THAT(restore(), Exits(0, "restored"));
-  delete_disks();
-  delete_keys();
-  fs::remove(new_file);
-
-  ASSERT_THAT(restore(), Exits(0, "restored"));
-  EXPECT_GT(config::load(new_file).limits.grants_from, 1h);
+  EXPECT_THAT(tidelock("restore " + backup), Exits(0, "known here is 1h40m,"));
 }
 
 TEST_F(Restoring, LeavesWordOfTheBackupsMaxTtlForAnInitInItsPlace) {
@@ -505,7 +541,8 @@ TEST_F(Restoring, LeavesWordOfTheBackupsMaxTtlForAnInitInItsPlace) {
   delete_keys();
   std::ofstream(new_file) << format(config, new_file);
 
-  EXPECT_THAT(tidelock("init --config " + new_file.string()), Exits(2, "leases of up to 10m,"));
+  EXPECT_THAT(tidelock("init --first --config " + new_file.string()),
+              Exits(2, "leases of up to 10m,"));
 }
 
 TEST_F(Restoring, IsRefusedBesideAClusterOfTheOtherAddressFamily) {
@@ -621,6 +658,7 @@ TEST_F(Restoring, IssuesNoTokenBeforeTheSessionOfAPausedClusterHasLapsed) {
   const std::string all = fmt::format("--destroyed {}", fmt::join(server_addresses(config), ","));
   ASSERT_THAT(restore(all), Exits(0, "restored"));
   LocalCluster restored(new_file, successor, {servers_program});
+  write_client_key(new_file);
   client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
   const std::string shorten = "shorten-wait --longest-ttl 100ms --config " + new_file.string();
   ASSERT_TRUE(eventually([&] { return tidelock(shorten).exit == 0; }));
@@ -639,6 +677,7 @@ TEST_F(Restoring, TokensGrowThoughTheOldClusterServesOn) {
   const nopaxos::Session session = await_health().replicas[0]->status.session;
   ASSERT_THAT(restore(), Exits(0, "restored"));
   const LocalCluster restored(new_file, successor, {servers_program});
+  write_client_key(new_file);
   client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
   const std::string shorten = "shorten-wait --longest-ttl 1s --config " + new_file.string();
   ASSERT_TRUE(eventually([&] { return tidelock(shorten).exit == 0; }));
@@ -755,15 +794,6 @@ TEST_F(Restoring, ABackupWhoseDateWasAheadNeedsTheOperatorsWordForItsTokens) {
   EXPECT_THROW(found_successor(new_file, ahead, 0), Error);
   EXPECT_THROW(found_successor(new_file, ahead, known), Error);
   EXPECT_GT(found_successor(new_file, ahead, known + 1).limits.counts_from, known);
-}
-
-TEST_F(Restoring, ThatFailsBetweenItsKeysLeavesNoClusterWithoutAClientKey) {
-  start();
-  back_up();
-  power_off();
-  successor.client_key = "/proc/self/client.key";  // Nobody can create that.
-  EXPECT_THAT(restore(), Exits(2, "client.key"));
-  EXPECT_THAT(restore("--replica 0"), Exits(2, "is missing"));
 }
 
 TEST_F(Restoring, MakesNoDiskForTokensThatAWrongClockHasPutAheadOfTheDate) {

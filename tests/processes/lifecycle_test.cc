@@ -208,6 +208,7 @@ TEST_F(Lifecycle, ARestoredClusterWaitsOutOldHoldersAndCarriesOnAboveEveryToken)
 
   const Instant began = net::now();
   cluster.emplace(new_file, planned, LocalCluster::Options{TIDELOCK_PROGRAM});
+  write_client_key(new_file);
   client.emplace(ClientOptions{.config_file = new_file, .retry_for = 60s});
   const std::string shorten = "shorten-wait --longest-ttl 3s" + there;
   cluster->await(&ClusterStatus::serving, 60s);

@@ -3,7 +3,6 @@
 #include "processes/losing.h"
 #include "processes/made_disks.h"
 #include "seal/key_file.h"
-#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -36,6 +35,16 @@ class LostKeys : public Losing {
         },
         60s);
     stop({0, 1});
+  }
+  void make_every_disk_again(const std::string& command) {
+    for (std::uint8_t replica = 0; replica < 5; ++replica) {
+      cluster->reboot(replica);
+      fs::remove_all(config.replicas[replica].data);
+    }
+    restart_sequencers();
+    forget_made_disks(config);
+    ASSERT_THAT(tidelock(command), Exits(0, ""));
+    run({0, 1, 2, 3, 4});
   }
   Ran lose_the_other_three() {
     for (const std::uint8_t replica : {2, 3, 4}) cluster->wipe(replica);
@@ -96,18 +105,29 @@ TEST_F(LostKeys, StayRevokedThoughMachinesWithNoNotesMakeEveryDiskAgain) {
   forget_made_disks(config);
   ASSERT_THAT(tidelock("init"), Exits(0, "created"));
   run({0, 1, 2, 3, 4});
-  KNOWN_ISSUE(read_with(config.client_key).exit == 2);
+  EXPECT_THAT(read_with(config.client_key), Exits(2, "this key was revoked"));
+  // A script that takes the same steps for every first start does not bring it back.
+  must("write-principal-key default " + path("second.key"));
+  must("confirm-principal default");
+  EXPECT_THAT(read_with(path("second.key")), Exits(0, ""));
+  EXPECT_THAT(read_with(config.client_key), Exits(2, "this key was revoked"));
+}
+
+TEST_F(LostKeys, OfOneSetOfDisksWithoutAFounderDoNotWorkInTheNext) {
+  for (const char* key : {"first.key", "second.key"}) {
+    make_every_disk_again("init");
+    must("write-principal-key default " + path(key));
+    EXPECT_THAT(read_with(path(key)), Exits(0, ""));
+  }
+  EXPECT_THAT(read_with(path("first.key")), Exits(2, "this key was revoked"));
 }
 
 TEST_F(LostKeys, TheFirstClientKeyIsNotRevivedByASecondSetOfDisks) {
   must("rotate-principal default " + path("later.key") + " --grace 0s");
-  for (std::uint8_t replica = 0; replica < 5; ++replica) {
-    cluster->reboot(replica);
-    fs::remove_all(config.replicas[replica].data);
+  make_every_disk_again("init");
+  for (const char* ended : {"client.key", "later.key"}) {
+    EXPECT_THAT(read_with(path(ended)), Exits(2, "this key was revoked")) << ended;
   }
-  EXPECT_THAT(tidelock("init"), Exits(2, "would revive"));
-  for (const config::Path& key : {config.cluster_key, config.client_key}) fs::remove(key);
-  EXPECT_THAT(tidelock("init"), Exits(0, "created"));
 }
 
 // Nothing here depends on a record, on a date, or on the machine that made the lost changes.
@@ -178,9 +198,8 @@ TEST_F(LostKeys, AReissuedKeyAloneWorksThoughEarlierRotationsHadDatesThatWereAhe
   }
 }
 
-TEST_F(LostKeys, AreNotRevivedByALateDiskFromARestore) {
+TEST_F(LostKeys, AreNotRevivedByASecondSetOfDisksFromARestore) {
   must("add-principal guest " + path("guest.key") + " --read x");
-  must("revoke-principal guest");  // The record of the old cluster is no obstacle.
   const std::string restore = "restore " + path("backup");
   ASSERT_THAT(tidelock("backup " + path("backup")), Exits(0, ""));
   no_failover.reset();
@@ -191,11 +210,25 @@ TEST_F(LostKeys, AreNotRevivedByALateDiskFromARestore) {
   ASSERT_THAT(tidelock(restore), Exits(0, "restored"));
   cluster.emplace(file, config, LocalCluster::Options{servers_program});
 
-  must("revoke-principal default");
-  cluster->reboot(4);
-  fs::remove_all(config.replicas[4].data);
-  EXPECT_THAT(tidelock(restore + " --replica 4"), Exits(2, "would revive"));
-  EXPECT_FALSE(fs::exists(config.replicas[4].data));
+  EXPECT_FALSE(fs::exists(config.client_key));
+  EXPECT_THAT(tidelock("confirm-principal guest --timeout 60s"), Exits(2, "write-principal-key"));
+  const auto issue_keys = [&](const std::string& suffix) {
+    for (const char* name : {"default", "guest"}) {
+      must(fmt::format("write-principal-key {} {}{}", name, path(name), suffix));
+      EXPECT_THAT(read_with(path(name) + suffix), Exits(0, ""));
+    }
+  };
+  issue_keys(".revoked");
+  for (const std::string name : {"default", "guest"}) must("revoke-principal " + name);
+
+  make_every_disk_again(restore + " --replica 0 --replica 1 --replica 2 --replica 3 --replica 4");
+  for (const char* name : {"default.revoked", "guest.revoked"}) {
+    EXPECT_THAT(read_with(path(name)), Exits(2, "this key was revoked")) << name;
+  }
+  issue_keys(".second");
+  for (const char* name : {"default.revoked", "guest.revoked"}) {
+    EXPECT_THAT(read_with(path(name)), Exits(2, "this key was revoked")) << name;
+  }
 }
 
 }  // namespace

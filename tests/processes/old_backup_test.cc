@@ -5,7 +5,6 @@
 
 #include "processes/running.h"
 #include "seal/key_file.h"
-#include "support/known_issue.h"
 
 namespace tidelock::server {
 namespace {
@@ -53,6 +52,7 @@ TEST_F(OldBackup, IsRestoredWithItsPrincipalsWhoseKeysCanBeRotated) {
     return tidelock(words + " --timeout 60s");
   };
   EXPECT_THAT(patiently("principals"), Exits(0, "max_leases=77 "));
+  write_client_key(file);
   EXPECT_THAT(patiently("get job/1"), Exits(0, "holder_count=0"));
 
   const std::string first = folder.path() / "first.key", second = folder.path() / "second.key";
@@ -79,7 +79,7 @@ TEST_F(OldBackup, AKeyThatNobodyHasGetsNoGrace) {
 
   const std::string rotate = "rotate-principal runners " + key + " --timeout 60s";
   ASSERT_THAT(tidelock(rotate), Exits(0, ""));
-  KNOWN_ISSUE(tidelock(rotate).exit == 0);
+  EXPECT_THAT(tidelock(rotate), Exits(0, ""));
 }
 
 }  // namespace

@@ -94,10 +94,11 @@ TEST_F(Overlaps, AStoppedRotationNeitherHoldsUpARetirementNorPutsBackTheOldClust
 // Another configuration may name the same keys.
 TEST_F(Overlaps, InitDoesNotReplaceAKeyThatAppearsMeanwhile) {
   std::ofstream(file) << config::format(config, file);
-  Shell& stopped = stopped_before("rename", "init");
+  Shell& stopped = stopped_before("rename", "init --first");
   const config::Path other = folder.path() / "other.toml";
   fs::copy(file, other);
-  ASSERT_THAT(tidelock("init --config " + other.string()), Exits(0, "created"));
+  fs::remove(config.cluster_key.string() + ".max-ttl-ms");
+  ASSERT_THAT(tidelock("init --first --config " + other.string()), Exits(0, "created"));
   const seal::Keyring first = keyring();
   EXPECT_THAT(finish(stopped), Exits(2, "exists already"));
   EXPECT_TRUE(keyring() == first);
@@ -117,8 +118,8 @@ TEST_F(Overlaps, OneOfSeveralRestoresSucceeds) {
   int restored = 0;
   for (Shell& shell : shells) restored += finish(shell).exit == 0 ? 1 : 0;
   ASSERT_EQ(restored, 1);
-  expect_keys_to_match();
   cluster.emplace(file, config, LocalCluster::Options{servers_program});
+  write_client_key(file);
   must("get x");
 }
 

@@ -1,7 +1,6 @@
 // `upgrade`, `limits` and `set-limit`, on real servers.
 #include <fstream>
 
-#include "admin/ttl_record.h"
 #include "processes/losing.h"
 #include "processes/version_1.h"
 
@@ -33,11 +32,9 @@ class Reconfiguring : public Losing {
     return format;
   }
 
-  // The record goes back to before `set-limit`, so that only the disks know of the raise.
+  // So that only the disks know of the raise.
   void forget_max_ttl_record() const {
     std::filesystem::remove(config.cluster_key.string() + ".max-ttl-ms");
-    TtlRecord(config).erase();
-    TtlRecord(config).cover(lineage_of(config), config.limits.max_ttl);
   }
 };
 
@@ -126,7 +123,7 @@ TEST_F(Reconfiguring, AnAcceptedLossKeepsTheLimitsAndWaitsOutTheHighestMaxTtl) {
   forget_max_ttl_record();
   for (const std::uint8_t index : {1, 2, 3, 4}) cluster->wipe(index);
   run({1, 2, 3, 4});
-  EXPECT_THAT(accept_loss(), Exits(0, "has served for 1h41m"));
+  EXPECT_THAT(accept_loss(), Exits(0, "known here is 1h40m,"));
   // Replica 0 made the new history's first snapshot, and the others fetched it.
   const ClusterStatus after = cluster->await(&ClusterStatus::serving, 60s);
   EXPECT_EQ(after.replicas[0].value().config.version, nopaxos::kVersion3);
@@ -150,7 +147,7 @@ TEST_F(Reconfiguring, ARestoreKeepsTheLimitsAndWaitsOutAMaxTtlThatWasRaisedAfter
   std::ofstream(file) << config::format(config, file);
 
   ASSERT_THAT(tidelock("restore " + (folder.path() / "backup").string()),
-              Exits(0, "has served for 1h41m"));
+              Exits(0, "known here is 1h40m,"));
   cluster.emplace(file, config, LocalCluster::Options{servers_program});
   cluster->await(&ClusterStatus::serving, 60s);
   EXPECT_THAT(tidelock("limits --json"), Exits(0, R"("max_waiters":77,"max_clients":88)"));

@@ -76,6 +76,15 @@ class Running : public testing::Test {
     return {shell.exit_code(), std::move(output)};
   }
 
+  // As after `restore`, or a first start without a founder.
+  void write_client_key(const config::Path& config_file) const {
+    EXPECT_THAT(
+        tidelock(fmt::format("write-principal-key default {} --timeout 60s --config {}",
+                             config::load(config_file).client_key.string(), config_file.string()))
+            .output,
+        HasSubstr("name=default"));
+  }
+
   config::Path servers_program = TIDELOCK_PROGRAM;
   support::TempFolder folder;
   const config::Path file = folder.path() / "tidelock.toml";

@@ -1,4 +1,6 @@
 // The commands that say who may use the cluster. They need the cluster key.
+#include "cli/keys/principals.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -6,7 +8,6 @@
 #include <optional>
 #include <tuple>
 
-#include "admin/ended_keys.h"
 #include "admin/members.h"
 #include "admin/old_key_record.h"
 #include "api/administrator.h"
@@ -19,9 +20,8 @@
 #include "leases/principal_version.h"
 #include "leases/validation.h"
 #include "leases/versions.h"
-#include "net/entropy.h"
 #include "seal/key_file.h"
-#include "server/date.h"
+#include "server/serial.h"
 
 namespace tidelock::cli {
 namespace {
@@ -29,14 +29,18 @@ namespace {
 namespace fs = std::filesystem;
 using leases::Administer;
 
-// The date to a 64th of a second, and random bits. So it repeats no key that lost writes issued.
-leases::Serial draw_serial() {
-  constexpr std::uint64_t kRandomRange = 1 << 10;
-  const server::DateTick date(server::date_now().value);
-  const std::uint64_t fraction = date % 1s * 64 / 1s;
-  return leases::fresh_serial(
-      static_cast<std::uint32_t>(date / 1s),
-      static_cast<std::uint16_t>(fraction * kRandomRange + net::system_entropy() % kRandomRange));
+using server::draw_serial;
+
+// So it is after a restore, until the first key is issued.
+bool has_no_key(const leases::Principal& principal) {
+  return leases::is_suspended(principal.credential) &&
+         leases::serial_of(principal.previous) == leases::kNeverIssued;
+}
+
+// The suspended key ends at once.
+Administer::Rotate replacement_of_suspended(const leases::Principal& principal) {
+  const leases::Serial latest = leases::serial_of(std::max(principal.previous, principal.first));
+  return {.serial = leases::serial_after(latest, draw_serial())};
 }
 
 void show(const Options& options, const leases::Principal& principal) {
@@ -123,6 +127,28 @@ struct AdminSession {
     });
   }
 
+  // It issues the first one, if the principal has had none since a restore.
+  Result<leases::Principal> write_current_key(const std::string& name, const fs::path& key_file) {
+    note_key_in(key_file);
+    Result<leases::Principal> found = find(name);
+    if (!found) return found;
+    require_own_file(found.value(), key_file);
+    const auto issue = [&](const leases::Principal& seen) -> Result<leases::Principal> {
+      if (!has_no_key(seen)) return seen;
+      return administrator.change(based_on(seen, replacement_of_suspended(seen)));
+    };
+    found = update_principal(administrator, found.value(), issue);
+    if (!found) return found;
+    if (leases::is_suspended(found->credential)) {
+      throw Error(
+          "the key of {} is suspended; run `tidelock confirm-principal` first, or make a new key "
+          "with `tidelock rotate-principal`",
+          name);
+    }
+    write_key(found.value(), key_file);
+    return found;
+  }
+
   // The notes come first, since the change may be made though no answer comes. A key that has
   // leaked must end even if this machine's disk is full.
   Result<leases::Principal> end_key(const leases::Principal& seen, const auto& change) {
@@ -137,7 +163,6 @@ struct AdminSession {
     };
     const Administer request = based_on(seen, change);
     const server::OldKeyRecord record(config, keyring, request, seen);
-    attempt([&] { server::note_ended_key(config); }, "a second `init` here could revive this key");
     const bool recorded =
         attempt([&] { record.add(); }, "the `accept-loss` of 0.2.0 could revive this key");
     Result<leases::Principal> changed = administrator.change(request);
@@ -271,11 +296,9 @@ struct RotatePrincipal : Target {
     if (!found) return report(options, found.failure());
     session.require_own_file(found.value(), key_file);
     const auto rotate = [&](const leases::Principal& seen) {
-      Administer::Rotate change{grace, force, draw_serial()};
-      if (leases::is_suspended(seen.credential)) {  // The suspended key ends at once.
-        change = {.serial = leases::serial_after(leases::serial_of(seen.previous), change.serial)};
-      }
-      return session.end_key(seen, change);
+      return session.end_key(seen, leases::is_suspended(seen.credential)
+                                       ? replacement_of_suspended(seen)
+                                       : Administer::Rotate{grace, force, draw_serial()});
     };
     return session.conclude(
         update_principal(session.administrator, found.value(), rotate, Administer::Rotate{}),
@@ -292,18 +315,9 @@ struct WriteKey : Target {
   }
   [[nodiscard]] Exit run(const Options& options) const {
     AdminSession session(options, timeout);
-    session.note_key_in(key_file);
-    Result<leases::Principal> found = session.find(name);
-    if (!found) return report(options, found.failure());
-    session.require_own_file(found.value(), key_file);
-    if (leases::is_suspended(found->credential)) {
-      throw Error(
-          "the key of {} is suspended; run `tidelock confirm-principal` first, or make a new key "
-          "with `tidelock rotate-principal`",
-          name);
-    }
-    session.write_key(found.value(), key_file);
-    show(options, found.value());
+    Result<leases::Principal> principal = session.write_current_key(name, key_file);
+    if (!principal) return report(options, principal.failure());
+    show(options, principal.value());
     return Exit::kDone;
   }
 };
@@ -325,6 +339,11 @@ struct ConfirmPrincipal : Target {
     Result<leases::Principal> found = session.find(name);
     if (!found) return report(options, found.failure());
     const auto confirm = [&](const leases::Principal& seen) -> Result<leases::Principal> {
+      if (has_no_key(seen)) {
+        throw Error(
+            "{} has had no key since the restore; get one with `tidelock write-principal-key`",
+            name);
+      }
       const bool suspended = leases::is_suspended(seen.credential);
       require_key_in_file(suspended ? seen.previous : seen.credential, session.keyring);
       if (!suspended) return seen;
@@ -358,12 +377,19 @@ struct RevokePrincipal : Target {
 
 }  // namespace
 
+void write_client_key(const Options& options) {
+  AdminSession session(options, 10s);
+  const Result<leases::Principal> written =
+      session.write_current_key(std::string(leases::kDefaultPrincipal), session.config.client_key);
+  if (!written) throw Error("{}", written.failure().message);
+}
+
 void add_principals(Commands& commands) {
   commands.add<ListAll>("principals", "Show each principal's rights, quotas and use");
   commands.add<Add>("add-principal", "Make a principal, and a key file for it");
   commands.add<Set>("set-principal", "Change a principal's quotas, or add or drop rights");
   commands.add<RotatePrincipal>("rotate-principal", "Give a principal a new key");
-  commands.add<WriteKey>("write-principal-key", "Write a principal's current key file again");
+  commands.add<WriteKey>("write-principal-key", "Write a principal's current key to a file");
   commands.add<ConfirmPrincipal>("confirm-principal", "Let a key work again after `accept-loss`");
   commands.add<RevokePrincipal>("revoke-principal",
                                 "Remove a principal; its leases run to their deadlines");

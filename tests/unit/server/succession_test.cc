@@ -8,23 +8,9 @@
 namespace tidelock::server {
 namespace {
 
-// A restore is the way to raise max_ttl, and the cluster that it made may be lost in its turn.
-TEST(Succession, TheWaitCoversTheLongerOfTheOldAndTheNewMaxTtl) {
-  EXPECT_EQ(successor_limits({.max_ttl = 100s}, {.max_ttl = 3s}, 0).grants_from, 101s);
-  EXPECT_EQ(successor_limits({.max_ttl = 3s}, {.max_ttl = 100s}, 0).grants_from, 101s);
-}
-
-TEST(Succession, TheWaitCoversWhatTheOldClusterWasStillWaitingFor) {
-  const leases::Limits old{.max_ttl = 3s, .grants_from = 100s};
-  EXPECT_EQ(successor_limits(old, old, 0).grants_from, 101s);
-}
-
-TEST(Succession, TheWaitCoversTheLapseOfASession) {
-  EXPECT_EQ(successor_limits({.max_ttl = 1s}, {.max_ttl = 1s}, 0).grants_from, 10100ms);
-}
-
-TEST(Succession, TheDefaultWaitIsMinutes) {
-  EXPECT_LT(successor_limits({}, {}, 0).grants_from, 11min);
+TEST(Succession, TheWaitCoversTheLongestLeaseOfAnyClusterWhateverIsKnown) {
+  const leases::Limits known{.max_ttl = 1s};
+  EXPECT_GT(successor_limits(known, known, 0).grants_from, 365 * 24h);
 }
 
 TEST(Succession, AClockThatIsBehindAKnownTokenIsRefused) {

@@ -388,8 +388,9 @@ class Diagnosis {
               "no lease is granted for another {}, because the cluster is new or may have lost "
               "saved writes",
               config::duration_text(std::chrono::ceil<std::chrono::seconds>(leader.grants_in))),
-          "holders from before may still believe in their leases; wait, or see "
-          "`tidelock shorten-wait --help`");
+          "holders from before may still believe in their leases; run `tidelock shorten-wait` if "
+          "nobody has (see its --help). After `init` or `restore`, clients also need a key from "
+          "`tidelock write-principal-key`");
     }
     if (status_.sequencers[*status_.active_sequencer()]->status.slows_lease_time) {
       add("leases expire late, because frontends are silent, late with due renewals, or just back "

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "admin/ttl_record.h"
 #include "base/error.h"
+#include "leases/validation.h"
 #include "nopaxos/lapse.h"
 
 namespace tidelock::server {
@@ -30,14 +30,9 @@ leases::Limits successor_limits(leases::Limits next, const leases::Limits& old,
         "the cluster issued and all that you gave before, which is at least {}",
         highest_known);
   }
-  // The old cluster may itself have been waiting out an older one. And a cluster may have run with
-  // `next` since the backup, and have been lost in its turn. A wait for the operator is not
-  // inherited, since the backup or the disks say how much of it was left.
-  const leases::Millis inherited = awaits_the_operator(old.grants_from) ? 0ms : old.grants_from;
-  const leases::Millis longest = std::max({old.max_ttl, inherited, next.max_ttl});
-  // And a sequencer that is only paused can go on with its old tokens until its session lapses.
-  next.grants_from =
-      leases::outlasting(std::max<leases::Millis>(longest, nopaxos::kSessionLapsesAfter));
+  // Whatever a recovery can read may be older than a raise of max_ttl, in this cluster or in one
+  // that was restored from its backups. So it waits out the longest that any cluster allows.
+  next.grants_from = leases::outlasting(leases::kWidestLimits.max_ttl);
   return next;
 }
 

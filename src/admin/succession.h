@@ -17,8 +17,8 @@ void require_behind_date(std::uint64_t tokens_above, std::uint64_t highest_known
                          nopaxos::Date date = date_now());
 
 // Returns `next` with a `counts_from` above all that any earlier cluster has counted, and a
-// `grants_from` that outlasts every belief in a lease granted under `old` or under `next` itself.
-// It is `date`, or a higher `tokens_above` that require_behind_date() allows. Throws an Error if it
+// `grants_from` that in practice only `shorten-wait` ends (journal/the-longest-ttl.md). The first
+// is `date`, or a higher `tokens_above` that require_behind_date() allows. Throws an Error if it
 // would not be above `highest_known`, a token, a slot or a date that is known to have been used.
 [[nodiscard]] leases::Limits successor_limits(leases::Limits next, const leases::Limits& old,
                                               std::uint64_t highest_known,

@@ -5,9 +5,7 @@
 namespace tidelock::leases {
 namespace {
 
-nopaxos::ClusterConfig config_number_1(Limits limits, bool new_cluster) {
-  const bool waits_longer = new_cluster && limits.grants_from > outlasting(limits.max_ttl);
-  const Millis ceiling = waits_longer ? outlasted_by(limits.grants_from) : limits.max_ttl;
+nopaxos::ClusterConfig config_number_1(Limits limits, Millis ceiling, bool new_cluster) {
   limits.counts_from = 0;
   limits.grants_from = {};
   return {.version = nopaxos::kLatestVersion,
@@ -21,10 +19,16 @@ std::optional<LoggedLimits> logged_limits(const nopaxos::ClusterConfig& config) 
   return wire::decode<LoggedLimits>(config.limits);
 }
 
-nopaxos::ClusterConfig first_config(const Limits& limits) { return config_number_1(limits, false); }
+nopaxos::ClusterConfig first_config(const Limits& limits) {
+  return config_number_1(limits, limits.max_ttl, false);
+}
 
 nopaxos::ClusterConfig founding_config(const Limits& limits) {
-  return config_number_1(limits, true);
+  return config_number_1(limits, limits.max_ttl, true);
+}
+
+nopaxos::ClusterConfig unfounded_config(const Limits& limits) {
+  return config_number_1(limits, kUnknownTtl, true);
 }
 
 nopaxos::ClusterConfig upgraded_config(nopaxos::ClusterConfig present, const Limits& in_file) {

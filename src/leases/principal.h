@@ -52,6 +52,9 @@ constexpr PrincipalId principal_of(nopaxos::Credential credential) {
 // is issued. This needs no new field, so servers of every cluster version refuse a suspended key.
 inline constexpr Serial kSuspended = fresh_serial(0, 0xffff);
 constexpr bool is_suspended(nopaxos::Credential newest) { return serial_of(newest) == kSuspended; }
+// A restore suspends every principal too, with this as the previous key. Every set of disks that is
+// made from it begins alike, so a key of its first state would work again after a revocation.
+inline constexpr Serial kNeverIssued = kSuspended - 1;
 
 // Whoever has the cluster key. It may do anything, and it alone manages principals.
 inline constexpr nopaxos::Credential kOperator{0};

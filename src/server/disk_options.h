@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "config/config.h"
@@ -12,9 +11,7 @@ namespace tidelock::server {
 
 // For how long after its keys were made a founder may start, and so skip the first wait. A founder
 // cannot tell whether other disks have served under those keys, so none may grant that soon.
-inline Duration founding_window(const seal::Keyring& keyring) {
-  return std::min<Duration>(1min, leases::Millis(keyring.max_ttl_ms));
-}
+inline constexpr Duration kFoundingWindow = 1min;
 
 // Where a replica's disk is, and whose it must be. Throws Error if the cluster key is unusable.
 inline storage::PosixDisk::Options disk_options(const config::Config& config,
@@ -23,7 +20,7 @@ inline storage::PosixDisk::Options disk_options(const config::Config& config,
   return {.directory = config.replicas.at(replica).data,
           .owner = owner_of(config, keyring, replica),
           .marker_directory = config.replicas[replica].marker_directory,
-          .unused_for = founding_window(keyring)};
+          .unused_for = kFoundingWindow};
 }
 
 }  // namespace tidelock::server

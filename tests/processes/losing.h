@@ -63,11 +63,22 @@ class Losing : public Running {
         [&] { return (ran = tidelock(command + " " + confirmation_for(command))).exit != 1; });
     return ran;
   }
-  // It also confirms the key of `client`.
+  // The operator's true word, unless the test has raised max_ttl. A refusal leaves the wait as it
+  // is.
+  void state_longest_ttl() const {
+    const std::string order = fmt::format("shorten-wait --longest-ttl {}ms",
+                                          std::max<Millis>(config.limits.max_ttl, 10s).count());
+    EXPECT_TRUE(eventually([&] {
+      const int exit = tidelock(order).exit;
+      return exit == 0 || exit == 2;
+    }));
+  }
+  // It also confirms the key of `client`, and states the longest TTL.
   [[nodiscard]] Ran accept_loss(const std::string& options = "") const {
     Ran ran = confirmed("accept-loss" + destroyed() + options);
     if (ran.exit == 0) {
       EXPECT_THAT(tidelock("confirm-principal default --timeout 60s"), Exits(0, ""));
+      state_longest_ttl();
     }
     return ran;
   }

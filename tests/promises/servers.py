@@ -197,6 +197,7 @@ class Servers(lab.Cluster):
         return lab.within(60, attempt)
 
     def accept_loss(self, destroyed=()):
-        """It also confirms the clients' key."""
+        """It also confirms the clients' key, and states the longest TTL."""
         return (self.confirm("accept-loss", *(f"--destroyed={role}-{index}" for role, index in destroyed))
-                and lab.within(60, lambda: self.cli("confirm-principal", "default").returncode == 0))
+                and lab.within(60, lambda: self.cli("confirm-principal", "default").returncode == 0)
+                and lab.within(60, self.state_longest_ttl))

@@ -121,9 +121,8 @@ struct Restore {
         ->excludes(replica);
     app.footer(
         "Like `init`, but the new cluster has the old one's principals, and carries on above its\n"
-        "tokens. It has new keys and no leases, and grants none until the old ones have run out.\n"
-        "Away from the old cluster's cluster.longest-ttl, only `shorten-wait` can say when that "
-        "is.\n"
+        "tokens. It has no leases, and grants none until `shorten-wait`. Once it serves, give\n"
+        "each principal a new key with `write-principal-key`.\n"
         "Stop the old cluster for good first. See docs/lifecycle.md.");
   }
 
@@ -136,9 +135,13 @@ struct Restore {
     const std::vector<unsigned> made = replicas.empty() ? server::local_replicas(config) : replicas;
     restore_disks(config, backup, made);
     report_unused_limits(config, backup);
-    return answer_succession(options, {{"replicas", made}},
-                             fmt::format("restored replicas [{}]", fmt::join(made, ", ")),
-                             config.limits);
+    const std::string done = fmt::format(
+        "restored replicas [{}]; once the cluster serves, get each principal's key, as with "
+        "`tidelock write-principal-key default {}`",
+        fmt::join(made, ", "), config.client_key.string());
+    const leases::Millis known =
+        std::max(backup.state->limits().highest_max_ttl(), server::earlier_max_ttl(config));
+    return answer_succession(options, {{"replicas", made}}, done, config.limits, known);
   }
 };
 

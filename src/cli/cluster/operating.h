@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 
 #include "admin/diagnosis.h"
-#include "admin/ttl_record.h"
 #include "cli/flags.h"
 #include "cli/output.h"
 #include "config/table.h"
@@ -19,25 +18,23 @@ inline constexpr Duration kOrderPatience = 10s;
 inline constexpr const char* kTokensAboveHelp =
     "Only if a known token is ahead of the date: go on above this one, and not the date";
 
-inline std::string describe_wait(leases::Millis wait) {
-  if (server::awaits_the_operator(wait)) {
-    return "YOU RUN `tidelock shorten-wait --longest-ttl TTL`, with the highest max_ttl that the "
-           "cluster ever had: it may have been raised, and this machine has no record of that";
-  }
+inline std::string describe_wait(leases::Millis known_max_ttl) {
   return fmt::format(
-      "the cluster has served for {} (see `tidelock shorten-wait --help`), which assumes that no "
-      "TTL was above {}",
-      config::duration_text(wait), config::duration_text(leases::outlasted_by(wait)));
+      "YOU RUN `tidelock shorten-wait --longest-ttl TTL`, with the highest max_ttl that this "
+      "cluster, or any from its backups, has had. The highest known here is {}, but a raise can "
+      "be missing",
+      config::duration_text(known_max_ttl));
 }
 
 // What an accepted loss does, whether by `accept-loss` or by `restore`.
 inline Exit answer_succession(const Options& options, Json fields, std::string_view done,
-                              const leases::Limits& limits) {
+                              const leases::Limits& limits, leases::Millis known_max_ttl) {
   fields["tokens_above"] = limits.counts_from;
   fields["grants_after_ms"] = limits.grants_from.count();
+  fields["known_max_ttl_ms"] = known_max_ttl.count();
   return answer(options, fields,
                 fmt::format("{}; tokens will be above {}, and nothing is granted until {}", done,
-                            limits.counts_from, describe_wait(limits.grants_from)));
+                            limits.counts_from, describe_wait(known_max_ttl)));
 }
 
 inline Exit fail_unserved(const Options& options, const server::ClusterStatus& status,

@@ -123,10 +123,11 @@ struct ShowLimits {
       lines.push_back(fmt::format("{:22}{}", limit.name, limit.text()));
       if (replaced) lines.back() += fmt::format("  (replaces this file's {})", own.text());
     }
-    json["highest_max_ttl_ms"] = limits.ttl_ceiling.count();
-    if (limits.ttl_ceiling > limits.in_force.max_ttl) {
-      lines.push_back(fmt::format("a recovery from lost writes waits out the highest max_ttl, {}",
-                                  config::duration_text(limits.ttl_ceiling)));
+    json["highest_max_ttl_ms"] = limits.highest_max_ttl().count();
+    if (limits.highest_max_ttl() > limits.in_force.max_ttl) {
+      lines.push_back(
+          fmt::format("a recovery from lost writes must wait out the highest max_ttl, {}",
+                      config::duration_text(limits.highest_max_ttl())));
     }
     return answer(options, json, fmt::to_string(fmt::join(lines, "\n")));
   }
@@ -135,18 +136,10 @@ struct ShowLimits {
 struct SetLimit {
   std::string name;
   std::string value;
-  // Makes this machine the home of the record of the longest TTL. Off, because a recovery beside
-  // another such record would wait too briefly. Use it if none is left. See
-  // journal/the-longest-ttl.md.
-  server::OtherRecord other = server::OtherRecord::kMayExist;
 
   void declare(CLI::App& app) {
     app.add_option("name", name, "A limit that `tidelock limits` shows")->required();
     app.add_option("value", value, "A count, or a duration such as 30m")->required();
-    app.add_flag_callback(
-        "--record-is-gone", [this] { other = server::OtherRecord::kIsGone; },
-        "Your word that no other machine has the cluster.longest-ttl of this cluster, or of one "
-        "that it was restored from. Makes it here, unless the folder is read-only");
     app.footer(
         "Needs the cluster key. Every replica changes the limit at the same point in the log.\n"
         "Lowering a limit ends no lease. Raising max_ttl needs every replica to be up.");
@@ -165,14 +158,16 @@ struct SetLimit {
       return fail_unserved(options, status, config);
     }
     return run_change(options, [&] {
-      const leases::Limits before = change_limit(admin, config, name, value, other);
+      const leases::Limits before = change_limit(admin, config, name, value);
       Json json;
       add_limit_to(json, pick(wanted));
       add_limit_to(json["before"], pick(before));
       std::string text =
           fmt::format("{} is now {}; it was {}", name, pick(wanted).text(), pick(before).text());
       if (name == "max_ttl" && wanted.max_ttl > before.max_ttl) {
-        text += "\ntake a new backup now: earlier ones do not know how long leases can be";
+        text +=
+            "\ntake a new backup now, and write this value down: after a disaster, `tidelock "
+            "shorten-wait` needs it";
       }
       return answer(options, json, text);
     });

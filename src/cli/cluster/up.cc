@@ -12,6 +12,7 @@
 #include "admin/local_cluster.h"
 #include "base/error.h"
 #include "cli/cluster/stop_signals.h"
+#include "cli/keys/principals.h"
 #include "cli/output.h"
 #include "gateway/gateway.h"
 #include "monitor/monitor.h"
@@ -39,6 +40,7 @@ class Session {
   // The libraries' test helpers read these lines, in this order. A test that dies closes its pipe.
   void run_for_a_test() {
     if (!await_service()) return;
+    provide_client_key();
     const net::Address any_port = net::Address::resolve(gateway::kUsualAddress).with_port(0);
     gateway_.emplace(cluster_.config(), http::Listen{any_port}, gateway::Gateway::Options{});
     const std::string key = cluster_.config().client_key;
@@ -54,9 +56,15 @@ class Session {
 
   void run() {
     if (!await_service()) return;
+    provide_client_key();
     start_http(monitor_, monitor::kUsualAddress, options_.config_file);
     start_http(gateway_, gateway::kUsualAddress, cluster_.config(), gateway::Gateway::Options{});
     welcome();
+    const server::ClusterStatus status = cluster_.status();
+    if (status.serving() && status.replicas[*status.leader()]->grants_in > 0s) {
+      warn("It grants nothing yet, since it may follow another cluster; see `{}`.\n",
+           command("shorten-wait --help"));
+    }
     while (!stop_.arrive_within(kLookEvery)) report_exits();
   }
 
@@ -76,6 +84,27 @@ class Session {
       warn("Not serving yet: {}; {}.\n", why.problem, why.advice);
     }
     return false;
+  }
+
+  // A founder that starts late leaves the key that `init` wrote, which has never worked.
+  [[nodiscard]] bool lacks_client_key() {
+    const config::Path& file = cluster_.config().client_key;
+    if (!exists(file)) return true;
+    const server::ClusterStatus status = cluster_.status();
+    if (!status.serving()) return false;
+    const server::ReplicaReport& leader = *status.replicas[*status.leader()];
+    return leader.grants_in > 0s && leader.config.limits &&
+           leader.config.limits->ttl_ceiling == leases::kUnknownTtl &&
+           seal::read_principal_key(file).credential == seal::kFirstCredential;
+  }
+
+  // The servers are of use without it, as when the operator has removed `default`.
+  void provide_client_key() {
+    try {
+      if (lacks_client_key()) write_client_key(options_);
+    } catch (const Error& error) {
+      warn("{} was not written: {}.\n", cluster_.config().client_key.string(), error.what());
+    }
   }
 
   template <class Server>

@@ -191,20 +191,13 @@ void PrincipalTable::shorten_graces(Duration by) {
   }
 }
 
-// `restore` writes the new client.key before any server runs, so its credential must be known.
-void PrincipalTable::inherit(const PrincipalTable& predecessor) {
-  copy_without_graces(predecessor);
-  const auto found = by_name_.find(Bytes(kDefaultPrincipal));
-  if (found == by_name_.end()) return;
-  constexpr nopaxos::Credential kFirst = credential_of(1, 0);
-  Account renewed{
-      .name = found->first, .credential = kFirst, .first = kFirst, .policy = found->second->policy};
-  remove(*found->second);
-  index(rows_.add(std::move(renewed)));
+void PrincipalTable::forget_suspended_keys() {
+  for (const auto& [name, account] : by_name_) {
+    rows_.edit(*account).previous = credential_of(principal_of(account->credential), kNeverIssued);
+  }
 }
 
-void PrincipalTable::inherit_suspended(const PrincipalTable& predecessor) {
-  copy_without_graces(predecessor);
+void PrincipalTable::suspend_all() {
   for (const auto& [name, account] : by_name_) {
     if (is_suspended(account->credential)) continue;  // By an earlier loss.
     Account& suspended = rows_.edit(*account);

@@ -65,10 +65,10 @@ class PrincipalTable {
   [[nodiscard]] PrincipalId last_id() const { return last_id_; }
   [[nodiscard]] Table<Account>& rows() { return rows_; }  // For snapshots.
 
-  // For a new table, after an accepted loss. Every key is suspended; see kSuspended.
-  void inherit_suspended(const PrincipalTable& predecessor);
-  // For a new table, under a new cluster key. Only `default` changes: it has the first key again.
-  void inherit(const PrincipalTable& predecessor);
+  // For a new table, after a loss or a restore.
+  void copy_without_graces(const PrincipalTable& predecessor);
+  void suspend_all();            // See kSuspended.
+  void forget_suspended_keys();  // See kNeverIssued.
 
   // Takes out the default principal, since a snapshot says for itself whether that is still there.
   void begin_restore(PrincipalId last_id);
@@ -82,7 +82,6 @@ class PrincipalTable {
   Result rotate(const Account& account, const Administer::Rotate& change);
   Result shorten_grace(const Account& account, Administer::ShortenGrace change);
   Result confirm(const Account& account, Administer::ConfirmKey change);
-  void copy_without_graces(const PrincipalTable& predecessor);
   const Account& index(const Account& account);
   Result remove(const Account& account);
   [[nodiscard]] Principal describe(const Account& account) const;

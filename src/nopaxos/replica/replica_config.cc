@@ -40,9 +40,16 @@ bool Replica::config_settled() const {
 }
 
 // The adopted log may be another leader's, with a change that the proposal knows nothing of.
-void Replica::append_config(StartView& start, const View& follows) {
+void Replica::append_config(StartView& start, const View& follows, bool founded) {
   std::optional<Proposal> proposal = std::exchange(proposal_, std::nullopt);
-  if (first_config_ && ledger_.log().end() == Slot{}) {
+  // A restore and an accepted loss begin with a snapshot, which has their wait and their keys.
+  const bool is_unborn = first_config_ && birth() == Digest{} && !snapshots_.latest();
+  if (is_unborn && !founded && unfounded_start_) {
+    ledger_.append(ClusterConfig{.version = first_config_->version,
+                                 .number = config().number.next(),
+                                 .limits = unfounded_start_->limits});
+    ledger_.append(unfounded_start_->batch);
+  } else if (first_config_ && ledger_.log().end() == Slot{}) {
     ledger_.append(*first_config_);
   } else if (proposal && proposal->view == ledger_.view() &&
              proposal->config.number == config().number.next() &&

@@ -32,6 +32,7 @@ def earlier_disk(trial):
     servers.start(servers.servers)
     servers.status()
     servers.cli("shorten-wait", "--longest-ttl", "1s", seconds=80)  # True: the first set granted nothing.
+    servers.must("write-principal-key", "default", servers.folder / "client.key")
     servers.open_to_clients()
     trial.demand_service(after_loss=True)
     trial.start_clients()
@@ -56,6 +57,7 @@ def second_init(trial):
             move_keys_away(servers)
             servers.must("init")
         servers.start(servers.servers)
+        servers.end_first_wait()
     replace_clients(trial)
 
 
@@ -207,5 +209,6 @@ def restored_backup(trial):
             disk.rename(lab.FOLDER / f"lost-{disk.name}")
         servers.must("restore", backup)
         servers.start(servers.servers)
+        servers.end_first_wait()
     trial.bar("a key of the old cluster", "get", "payroll", "--key", old_key)
     replace_clients(trial)

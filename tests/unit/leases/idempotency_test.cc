@@ -154,7 +154,7 @@ TEST_F(Relayed, ASnapshotHasTheKeysOfTheMomentThatItBegan) {
 TEST_F(Relayed, AKeyFromBeforeALossOfWritesNeverRuns) {
   share(ada, key_numbered(1, kMaxKeyLead));
   const Bytes successor = service.machine.successor_snapshot({.counts_from = date_at(0s).value},
-                                                             LeaseMachine::Keys::kNew);
+                                                             LeaseMachine::Keys::kInForce);
   ASSERT_TRUE(restore_into(service.machine, successor));
   User dan(service);
   EXPECT_TRUE(is_too_old(share(dan, key_numbered(1, kMaxKeyLead))));

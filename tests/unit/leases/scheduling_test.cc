@@ -103,8 +103,8 @@ TEST_F(Cordons, TheyOutliveARestoreAndAnAcceptedLoss) {
   for (const LeaseMachine* from : {&backup, &service.machine}) {
     EXPECT_EQ(from->longest_ttl(), 5s);
     Service next;
-    ASSERT_TRUE(restore_into(
-        next.machine, from->successor_snapshot({.counts_from = 1000}, LeaseMachine::Keys::kNew)));
+    ASSERT_TRUE(restore_into(next.machine, from->successor_snapshot({.counts_from = 1000},
+                                                                    LeaseMachine::Keys::kInForce)));
     Lease lease = next.get("a");
     EXPECT_EQ(take_cordon(lease), "fan");
     EXPECT_EQ(lease.holder_count, 0);

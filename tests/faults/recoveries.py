@@ -9,7 +9,7 @@ import threading
 import time
 from pathlib import Path
 
-from lab import BINARY, FOLDER, ROOT, heal, last_line, need, shell, tidelock, verdict, within
+from lab import BINARY, FOLDER, ROOT, finish, heal, last_line, need, shell, tidelock, verdict, within
 from separate_files import Machine, Site
 
 
@@ -147,10 +147,40 @@ def start_over(place: str) -> None:
     has_no_rival(first, machine)
 
 
+def release_0_4() -> Path:
+    program = ROOT / "build-released-0.4.0/build/tidelock"
+    if not program.exists():
+        finish(77, "skipped: run tests/released/build --release 0.4.0 tidelock")
+    return program
+
+
+def second_set_rolled_back() -> None:
+    """Release 0.4.0 replays the start of a log that had no founder, and so keeps the first key ended and the wait."""
+    released, site = release_0_4(), Site(max_ttl="2s")
+    for machine in site.servers():
+        machine.lose_power()
+    for machine in site.replicas:
+        machine.lose_disk()
+        shell(f"rm {machine.folder}/*.disks-of-*")
+        machine.must("init", "--replica", machine.index)
+    for machine in site.servers():
+        machine.start()
+    site.desk.must("write-principal-key", "default", site.desk.folder / "second.key")
+    for machine in site.servers():
+        machine.stop()
+        machine.program = released
+    for machine in site.servers():
+        machine.start()
+    site.desk.must("get", "printer", "--timeout", "20s", "--key", site.desk.folder / "second.key")
+    first = site.desk.cli("get", "printer").stderr
+    wait = site.desk.cli("acquire", "printer", "--ttl", "1s", "--key", site.desk.folder / "second.key").stderr
+    verdict("was revoked" in first and re.search(r"grants nothing.* \d{8,} m?s", wait), f"{last_line(first)}; {last_line(wait)}")
+
+
 def earlier_record() -> None:
     """Release 0.4.0 made the cluster and its record of the longest TTL, and its command passes that record by."""
-    released = ROOT / "build-released-0.4.0/build/tidelock"
-    site = Site(max_ttl="2s", program=need(released.exists() and released, f"{released} is missing"))
+    released = release_0_4()
+    site = Site(max_ttl="2s", program=released)
     home = site.replicas[0]
     site.desk.must("backup", FOLDER / "backup")
     first = raised_at_the_desk(site, released, "--record-is-gone")
@@ -364,6 +394,7 @@ def stopped_backup() -> None:
 
 {"start-over": lambda: start_over("home"), "start-over-at-the-desk": lambda: start_over("desk"),
  "start-over-at-a-replica": lambda: start_over("replica"), "earlier-record": earlier_record,
+ "second-set-rolled-back": second_set_rolled_back,
  "edited-for-the-backup": edited_for_the_backup, "lost-raise": lost_raise,
  "deposed-leader": deposed_leader, "shared-key-folder": shared_key_folder,
  "last-writes": last_writes, "last-writes-elsewhere": last_writes_elsewhere,

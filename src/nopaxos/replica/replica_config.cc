@@ -44,9 +44,16 @@ bool Replica::config_settled() const {
 }
 
 // The adopted log may be another leader's, with a change that the proposal knows nothing of.
-void Replica::append_config(StartView& start, const View& follows) {
+void Replica::append_config(StartView& start, const View& follows, bool founded) {
   std::optional<Proposal> proposal = std::exchange(proposal_, std::nullopt);
-  if (ledger_.log().end() == Slot{}) {
+  // A restore and an accepted loss begin with a snapshot, which has their wait and their keys.
+  const bool is_unborn = birth() == Digest{} && !snapshots_.latest();
+  if (is_unborn && !founded && unfounded_start_) {
+    ledger_.append(ClusterConfig{.version = first_config_.version,
+                                 .number = config().number.next(),
+                                 .limits = unfounded_start_->limits});
+    ledger_.append(unfounded_start_->batch);
+  } else if (ledger_.log().end() == Slot{}) {
     ledger_.append(first_config_);
   } else if (ledger_.log().needs_lift()) {
     ledger_.append(lifted_config());

@@ -134,7 +134,7 @@ void LossOrders::read_tail(Slot after) {
 leases::Millis LossOrders::longest_known_ttl() const {
   leases::Millis longest = machine_.longest_ttl();
   const leases::Millis ceiling =
-      leases::logged_limits(replica_.config()).value_or(machine_.limits()).ttl_ceiling;
+      leases::logged_limits(replica_.config()).value_or(machine_.limits()).highest_max_ttl();
   const nopaxos::ReplicaStatus status = replica_.status();
   for (Slot slot = applied(status).next(); slot <= status.end; ++slot) {
     const nopaxos::LoggedEntry* logged = replica_.logged(slot);

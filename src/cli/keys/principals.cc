@@ -346,6 +346,12 @@ struct ConfirmPrincipal : Target {
       }
       const bool suspended = leases::is_suspended(seen.credential);
       require_key_in_file(suspended ? seen.previous : seen.credential, session.keyring);
+      if (!suspended && seen.policy.permits.empty()) {
+        warn(
+            "tidelock: {} has no suspended key to confirm, and no rights. If `accept-loss` listed "
+            "it as held, run `tidelock set-principal` and `tidelock write-principal-key`\n",
+            name);
+      }
       if (!suspended) return seen;
       return session.administrator.change(based_on(seen, Administer::ConfirmKey{seen.previous}));
     };

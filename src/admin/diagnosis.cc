@@ -8,6 +8,7 @@
 #include "admin/spare_diagnosis.h"
 #include "admin/upgrade.h"
 #include "config/table.h"
+#include "server/old_cluster_check.h"
 
 namespace tidelock::server {
 namespace {
@@ -70,6 +71,7 @@ class Diagnosis {
     for (const Member member : members_of(config_)) {
       const ProcessReport* process = status_.process(member);
       if (!process || agrees_with(process->charter, config_)) continue;
+      if (process->build.cluster_version < nopaxos::kOldestServedVersion) continue;
       add(fmt::format("{} runs with another configuration than this one", member.name()),
           std::string(kCharterRule));
     }
@@ -81,9 +83,12 @@ class Diagnosis {
     for (const Member member : members_of(config_)) {
       const ProcessReport* process = status_.process(member);
       if (!process || !is_shut_out(member, process->build, upgrade->version)) continue;
+      const bool is_lifted = upgrade->version >= nopaxos::kOldestServedVersion;
       add(fmt::format("{} runs release {}, which lacks cluster version {}", member.name(),
-                      process->build.release, upgrade->version),
-          "restart it on the release of the other servers");
+                      process->build.release,
+                      std::max(upgrade->version, nopaxos::kOldestServedVersion)),
+          is_lifted ? "restart it on the release of the other servers"
+                    : std::string(kOldClusterRemedy));
     }
   }
 

@@ -4,7 +4,6 @@
 
 #include "admin/diagnosis.h"
 #include "admin/members.h"
-#include "admin/old_clients.h"
 #include "admin/zones.h"
 #include "config/members.h"
 #include "wire/codec.h"
@@ -42,9 +41,8 @@ config::Config with_running_proxies(const config::Config& listed) {
 
 }  // namespace
 
-MemberChange::MemberChange(const config::Config& file, ListPrincipals list_principals)
-    : list_principals_(std::move(list_principals)),
-      before_(with_present_members(file)),
+MemberChange::MemberChange(const config::Config& file)
+    : before_(with_present_members(file)),
       surveyed_(with_running_proxies(before_)),
       logged_(read_config(admin_)),
       status_(admin_.await(&ClusterStatus::serving, kMemberStepPatience)),
@@ -124,7 +122,7 @@ void MemberChange::remove(Member member) {
 void MemberChange::remove_proxy(Member proxy) {
   next_.proxies &= ~bit_of(proxy);
   next_.removed_proxies |= bit_of(proxy);
-  if (logged_.version >= nopaxos::kVersion3 && was_heard_elsewhere(proxy)) {
+  if (was_heard_elsewhere(proxy)) {
     proxies_.forget(proxy.index);
   } else {
     proxies_.remove(proxy.index,
@@ -265,18 +263,6 @@ std::optional<std::string> MemberChange::objection(const ClusterStatus& status) 
         "from {}; bring that back or remove it first",
         next.majority(), next.size(), names_of(Member::Role::kReplica, missing));
   }
-  if (!removes_voter && !next.learner()) return std::nullopt;
-  if (!describe_old_clients(status).empty()) {
-    return list_principals_ ? describe_old_clients(status, list_principals_(before_))
-                            : describe_old_clients(status);
-  }
-  const bool serves_old_clients = group_.voters == before_.protocol.group.members().voters;
-  if (serves_old_clients && old_clients_may_hide_ && may_hide_old_clients(status)) {
-    return "a quiet client of release 0.2, which cannot follow a change of replicas, may be "
-           "connected. That is known only 5 minutes after a server last started or "
-           "stopped, and only if this file lists them all. Try again then, or if you know that no "
-           "such client runs, add --no-old-clients";
-  }
   return std::nullopt;
 }
 
@@ -294,7 +280,7 @@ void MemberChange::check_result() {
 void MemberChange::save() {
   result_.members_version = next_.version();
   check_result();
-  if (logged_.version >= nopaxos::kVersion3) proxies_.store_in(next_);
+  proxies_.store_in(next_);
 
   nopaxos::ClusterConfig next = logged_;
   ++next.number;

@@ -1,12 +1,8 @@
 // Adds one server to a running cluster, or removes one. See docs/members.md.
 #pragma once
 
-#include <functional>
-#include <vector>
-
 #include "admin/reconfiguration.h"
 #include "config/proxy_record.h"
-#include "leases/operations.h"
 
 namespace tidelock::server {
 
@@ -14,13 +10,7 @@ namespace tidelock::server {
 // argument that no cluster could take. The leader judges each change again.
 class MemberChange {
  public:
-  // It is called only to name old clients.
-  using ListPrincipals = std::function<std::vector<leases::Principal>(const config::Config&)>;
-
-  explicit MemberChange(const config::Config& file, ListPrincipals list_principals = nullptr);
-
-  // On an operator's word, it does not wait until may_hide_old_clients() has become false.
-  void assume_no_hidden_old_clients() { old_clients_may_hide_ = false; }
+  explicit MemberChange(const config::Config& file);
 
   // A spare names the replica that it `replaces`. See nopaxos::replaced_by().
   Member add_replica(config::Replica replica, std::optional<std::uint8_t> replaces = {});
@@ -50,8 +40,6 @@ class MemberChange {
   void check_result();
   void save();
 
-  ListPrincipals list_principals_;
-  bool old_clients_may_hide_ = true;
   const config::Config before_;
   config::Config result_ = before_;
   const config::Config surveyed_;  // `before_`, and the running proxies that it lacks.

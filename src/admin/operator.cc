@@ -16,10 +16,8 @@ void record(ClusterStatus& status, std::uint8_t index, const ReplicaReport& repo
 void record(ClusterStatus& status, std::uint8_t index, const SequencerReport& report) {
   status.sequencers[index] = report;
   for (const ControllerReport& controller : report.controllers) {
-    if (controller.index >= status.controllers.size()) continue;
-    // A sequencer of 0.2.0 does not pass on a controller's build.
-    std::optional<ControllerReport>& known = status.controllers[controller.index];
-    if (!known || controller.process.build != BuildInfo{}) known = controller;
+    if (controller.index < status.controllers.size())
+      status.controllers[controller.index] = controller;
   }
 }
 

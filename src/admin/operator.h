@@ -41,7 +41,7 @@ class Operator {
   // The latest saved list that the nearest servers know. It is empty if the members have never
   // changed. Nothing if no server answers, though it waits up to `for_names` for DNS.
   std::optional<nopaxos::MemberList> ask_for_members(Duration for_names = {});
-  // Where some sequencer hears that proxy. One of release 0.3.0 does not say.
+  // Where some sequencer hears that proxy.
   std::optional<net::HostPort> locate_proxy(std::uint8_t index);
   // Sends it once, just after a survey or another answer. Nothing if no answer comes in time.
   std::optional<Report> ask(std::uint8_t replica, const Order& order);

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "net/clock.h"
+#include "server/old_cluster_check.h"
 
 namespace tidelock::server {
 namespace {
@@ -47,8 +48,12 @@ ConfigReport leaders_config(Operator& admin) {
     const ClusterStatus status = admin.survey(admin.survey_patience());
     const std::optional<std::uint8_t> leader = status.leader();
     if (!leader) continue;
-    // A leader of release 0.2.0 cannot be asked.
-    if (status.replicas[*leader]->config.version == nopaxos::kVersion1) return {};
+    if (status.replicas[*leader]->config.version < nopaxos::kOldestServedVersion) {
+      throw ChangeFailed(
+          ChangeFailed::Kind::kRefused,
+          fmt::format("nothing was changed, since the cluster runs below version {}; {}",
+                      nopaxos::kOldestServedVersion, kOldClusterRemedy));
+    }
     if (auto report = admin.ask_about_config(*leader, ReadConfig{})) return std::move(*report);
   }
   throw refusal_of_change(ConfigRefusal::kNotLeader);
@@ -56,11 +61,6 @@ ConfigReport leaders_config(Operator& admin) {
 
 nopaxos::ClusterConfig read_config(Operator& admin) {
   const ConfigReport report = leaders_config(admin);
-  if (report.config.version == nopaxos::kVersion1) {
-    throw ChangeFailed(ChangeFailed::Kind::kRefused,
-                       "this is not supported until every server is upgraded and you have run "
-                       "`tidelock upgrade finalize`; nothing was changed");
-  }
   if (!report.settled) throw refusal_of_change(ConfigRefusal::kUnderWay);
   return report.config;
 }

@@ -31,7 +31,7 @@ using Objection = std::function<std::optional<std::string>(const ClusterStatus&)
 
 // The latest configuration in the leader's log, saved or not.
 [[nodiscard]] ConfigReport leaders_config(Operator& admin);
-// The configuration in force. It is refused at version 1, and while a change is under way.
+// The configuration in force. It is refused while a change is under way.
 [[nodiscard]] nopaxos::ClusterConfig read_config(Operator& admin);
 // Returns once `next` is saved. Its number must be one more than that of the configuration in
 // force, so a change never undoes another that was made since read_config().

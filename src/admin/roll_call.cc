@@ -142,8 +142,7 @@ std::optional<std::string> objection_from_roll_call(const ClusterStatus& status,
       fmt::join(silent, ","),
       spares.empty() ? ""
                      : "A spare may have become a replica, and have the latest data, so naming it "
-                       "gives up its disk. If a spare runs and is still listed, see its log; one "
-                       "of release 0.3.0 must be named even if it is idle. ");
+                       "gives up its disk. If a spare runs and is still listed, see its log. ");
 }
 
 }  // namespace tidelock::server

@@ -35,8 +35,8 @@ void remember_members(const config::Replica& spare, const nopaxos::MemberList& m
   seal::write_key_file(spare.data / kJoinedFile, encode_joined(members), [] { return true; });
 }
 
-// Release 0.3.0 logs no replacement_mark(), and knows whom it replaces only by this empty file. A
-// spare may be upgraded or rolled back in the middle of a replacement.
+// Release 0.3.0 logs no replacement_mark(), and knows whom it replaces only by this empty file. Its
+// cluster may have been lifted in the middle of a replacement.
 config::Path note_for(const config::Replica& spare, std::uint8_t replaced,
                       const nopaxos::MemberList& members) {
   return spare.data /
@@ -314,10 +314,6 @@ void run_spare(Invocation invocation, std::size_t index, void (*serve)(const Set
   invocation.members = config::seed_members(lookout.members(), lookout.config());
   if (invocation.members != remembered_members(lookout.spare().machine)) {
     remember_members(lookout.spare().machine, invocation.members);
-  }
-  if (const std::optional replaced = replaced_by(invocation.member.index, lookout.members())) {
-    const config::Path note = note_for(lookout.spare().machine, *replaced, lookout.members());
-    if (!exists(note)) seal::write_key_file(note, "", [] { return true; });
   }
   const Setup setup(invocation);
   const std::jthread remover(remove_replaced, std::ref(lookout));

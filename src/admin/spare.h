@@ -13,14 +13,14 @@ namespace tidelock::server {
 // SIGTERM. Throws Error if this machine could not run the replica. It fills in the member.
 void run_spare(Invocation invocation, std::size_t index, void (*serve)(const Setup&));
 
-// The idle spares that say that they have other keys. Silence proves nothing: a spare of 0.3.0 does
-// not name its keys, and one that was removed stays in the file.
+// The idle spares that say that they have other keys. Silence proves nothing: a spare that was
+// removed stays in the file.
 [[nodiscard]] std::vector<std::uint8_t> spares_without(seal::Fingerprint keys,
                                                        const ClusterStatus& status,
                                                        const config::Config& config);
 
 // The file's spares that are not among its replicas, and that no replica has just heard as idle.
-// Each is down, cut off, of release 0.3.0, or holds a replica's data.
+// Each is down, cut off, or holds a replica's data.
 [[nodiscard]] std::vector<std::uint8_t> unheard_spares(const ClusterStatus& status,
                                                        const config::Config& config);
 

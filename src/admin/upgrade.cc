@@ -8,6 +8,7 @@
 #include "admin/reconfiguration.h"
 #include "admin/spare.h"
 #include "leases/logged_limits.h"
+#include "server/old_cluster_check.h"
 
 namespace tidelock::server {
 namespace {
@@ -24,9 +25,6 @@ bool is_earlier_release(const BuildInfo& build) {
 std::optional<std::string> obstacle_to_upgrade(Member member, const ProcessReport* process,
                                                const config::Config& config) {
   if (process == nullptr) return fmt::format("{} is silent", member.name());
-  if (process->build.cluster_version == 0) {
-    return fmt::format("{} reports only through old sequencers", member.name());
-  }
   if (process->build.cluster_version < nopaxos::kLatestVersion ||
       is_earlier_release(process->build)) {
     return fmt::format("{} runs the old release {}", member.name(), process->build.release);
@@ -36,6 +34,10 @@ std::optional<std::string> obstacle_to_upgrade(Member member, const ProcessRepor
 }
 
 std::string describe_obstacles(const UpgradeStatus& upgrade) {
+  if (upgrade.version < nopaxos::kOldestServedVersion) {
+    return fmt::format("no roll begins from cluster version {}; {}", upgrade.version,
+                       kOldClusterRemedy);
+  }
   return fmt::format("every server must run the new release, and answer, but {}",
                      fmt::join(upgrade.obstacles, ", "));
 }
@@ -57,8 +59,9 @@ bool has_changed_over(const std::vector<const ReplicaReport*>& reports,
 }  // namespace
 
 bool is_shut_out(Member member, const BuildInfo& build, nopaxos::ClusterVersion version) {
-  if (build.cluster_version == 0 || build.cluster_version >= version) return false;
-  return member.role == Member::Role::kReplica || build.cluster_version == nopaxos::kVersion1;
+  const bool is_replica = member.role == Member::Role::kReplica;
+  return build.cluster_version < nopaxos::kOldestServedVersion ||
+         (is_replica && build.cluster_version < version);
 }
 
 std::optional<UpgradeStatus> upgrade_status(const ClusterStatus& status,
@@ -77,7 +80,7 @@ std::optional<UpgradeStatus> upgrade_status(const ClusterStatus& status,
     const ProcessReport* process = status.process(member);
     const auto obstacle = obstacle_to_upgrade(member, process, config);
     if (obstacle) upgrade.obstacles.push_back(*obstacle);
-    if (process == nullptr || process->build.cluster_version == 0) continue;
+    if (process == nullptr) continue;
     if (is_shut_out(member, process->build, upgrade.version)) continue;
     an_old_one_serves = an_old_one_serves || is_earlier_release(process->build);
   }
@@ -122,7 +125,6 @@ bool finalize_upgrade(Operator& admin, const config::Config& config) {
     return describe_obstacles(*now);
   };
   // An earlier attempt may have reached only a deposed leader, so the present one's log decides.
-  // At version 1 every server's charter is this file's, so its limits are in force already.
   const ConfigReport latest = leaders_config(admin);
   const bool is_logged = latest.config.version >= nopaxos::kLatestVersion;
   const nopaxos::ClusterConfig next =

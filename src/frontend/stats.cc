@@ -42,8 +42,6 @@ Stats& Stats::operator+=(const Stats& other) {
   watchers += other.watchers;
   stream_datagrams += other.stream_datagrams;
   pushes_repeated += other.pushes_repeated;
-  old_clients += other.old_clients;
-  for (const Usage& usage : other.old_client_hosts) rank(old_client_hosts, usage);
   return *this;
 }
 

@@ -14,10 +14,6 @@ namespace tidelock::frontend {
 // Stands for all keys that are not in force. No principal has this id.
 inline constexpr leases::PrincipalId kStrangers = leases::kGeneration - 1;
 
-// A holder sends a keepalive in half of this time, unless the cluster's idle limit was raised. So
-// one that is silent for longer has died, or has moved to a frontend that now counts it.
-inline constexpr Duration kHoldersSilence = 5min;
-
 // How much a principal, or one of its hosts, asked lately, refused calls included.
 struct Usage {
   leases::PrincipalId principal = 0;

@@ -75,7 +75,7 @@ struct Keyring {
   void use_newest_key() { current = keys.back().epoch; }
   void drop_older_keys();
 
-  void add_key_with_roles();  // In place of the first change, once no server is of release 0.2.0.
+  void add_key_with_roles();  // Even if the last one has none.
 
   friend bool operator==(const Keyring&, const Keyring&) = default;
 };

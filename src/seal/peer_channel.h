@@ -50,7 +50,7 @@ class PeerChannel {
   PeerChannel(PeerChannel&&) = default;  // A copy would repeat nonces.
 
   // An operator's datagram is padded to the full size, so that no one answer can amplify it. The
-  // padding may begin with an `extension`, which servers of 0.2.0 ignore.
+  // padding may begin with an `extension`.
   void seal(nopaxos::Node to, ByteView message, Bytes& out, ByteView extension = {});
   // One datagram that every replica accepts.
   void seal_for_replicas(ByteView message, Bytes& out);

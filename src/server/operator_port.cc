@@ -62,7 +62,8 @@ void OperatorPort::send(nopaxos::Node to, Numbered<Order> order) {
 
 void OperatorPort::drain(Handler handle) {
   const auto on_peer = [&](const seal::FromPeer& peer) {
-    const auto report = decode_report(peer.message);
+    std::optional report = decode_report(peer.message);
+    if (!report && peer.from) report = decode_report_of_0_2(peer.message, peer.from->role);
     if (!report || !peer.from || !exists(member_at(*peer.from), addresses_.config()) ||
         !suits_role(report->body, peer.from->role)) {
       return drops_.count(seal::Drop::kMalformed);

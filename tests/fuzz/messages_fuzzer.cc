@@ -3,7 +3,6 @@
 
 #include "fuzz/input.h"
 #include "leases/validation.h"
-#include "previous/reports.h"
 #include "protocol/client_messages.h"
 #include "protocol/messages.h"
 #include "server/reports.h"
@@ -48,8 +47,6 @@ constexpr std::array kDecoders{round_trip<nopaxos::Message>,
                                round_trip<leases::Request>,
                                round_trip<leases::Result>,
                                round_trip<leases::Notice>,
-                               round_trip<previous::Numbered<previous::Order>>,
-                               round_trip<previous::Numbered<previous::Report>>,
                                settles<server::Numbered<server::Order>>,
                                settles<server::Numbered<server::Report>>};
 

@@ -91,11 +91,16 @@ struct WaitHealthy {
   static Exit run(const Options& options) {
     config::Config config = options.load_cluster();
     Progress progress;
-    // Servers report the links that worked in the last second, perhaps before this command began.
+    const Instant began = net::now();
+    // Servers report what worked in the last second, perhaps before this command began.
     std::this_thread::sleep_for(nopaxos::Settings{}.timing().outage);
+    Instant asked_after = net::now();
     std::optional<std::string> obstacle;
     const auto all_ready = [&](const ClusterStatus& status) {
       obstacle = obstacle_in(status, config);
+      if (!obstacle && has_older_proof(status, config, asked_after - began))
+        obstacle = "some link has not been tried since this command began";
+      asked_after = net::now();
       if (!obstacle) {  // The key is read now, since it may have been rotated during the wait.
         monitor::Prober prober(config, seal::read_keyring(config.cluster_key), kProbeTimeout);
         obstacle = obstacle_in(prober.probe(status), config);
@@ -126,6 +131,14 @@ struct WaitHealthy {
       text += (*survives ? ", and " : ", but ") + outlook.summary();
     }
     return answer(options, fields, text);
+  }
+
+  // A proof lasts for as long as the failure timeout is high.
+  static bool has_older_proof(const ClusterStatus& status, const config::Config& config,
+                              Duration age) {
+    return std::ranges::any_of(status.all_peers(), [&](const server::PeersReport* peers) {
+      return peers->oldest_proof.value_or(config.protocol.timing().outage) > age;
+    });
   }
 
   static std::optional<std::string> obstacle_in(const ClusterStatus& status,

@@ -4,7 +4,6 @@
 #include "admin/init.h"
 #include "admin/member_change.h"
 #include "admin/zones.h"
-#include "api/administrator.h"
 #include "cli/cluster/changing.h"
 #include "cli/cluster/operating.h"
 #include "config/members.h"
@@ -15,14 +14,9 @@ namespace {
 
 using server::Member;
 
-std::vector<leases::Principal> principals_or_none(const config::Config& config) {
-  auto all = api::Administrator(config, seal::read_keyring(config.cluster_key), 2s).list();
-  return all ? std::move(all).value() : std::vector<leases::Principal>();
-}
-
-// Release 0.2.0 refuses a [members] table, and its clients may share this file. So a file gets that
-// table only with the first change of its replicas or sequencers, or if it `needs_version`: a proxy
-// with a reused index would otherwise exit on hearing an earlier list.
+// `init` and `restore` refuse a file with a [members] table. So a file gets that table only with
+// the first change of its replicas or sequencers, or if it `needs_version`: a proxy with a reused
+// index would otherwise exit on hearing an earlier list.
 std::optional<config::Path> rewrite_members(const Options& options, config::Config present,
                                             bool needs_version = false) {
   const nopaxos::MemberList in_file = list_members(options.load_config());
@@ -67,13 +61,6 @@ Exit answer_addition(const Options& options, Member member, const server::Member
 void add_zone_of_member(CLI::App& app, std::string& zone) {
   app.add_option("--zone", zone, "Its zone; needed if the other servers have zones")
       ->type_name("NAME");
-}
-
-// Saves a wait of up to 5 minutes. Off, because a wrong word ends the leases of a client of 0.2.0.
-// Use it once you have stopped them all. See journal/bugs/an-old-holder-that-nobody-remembered.md.
-void add_no_old_clients(CLI::App& app, bool& stated) {
-  app.add_flag("--no-old-clients", stated,
-               "Your word that no client of release 0.2 runs, if the servers cannot tell yet");
 }
 
 struct ListMembers {
@@ -151,7 +138,6 @@ struct AddReplica {
   std::string address;
   std::string data;
   std::string zone;
-  bool no_old_clients = false;
 
   void declare(CLI::App& app) {
     app.add_option("address", address, "Where the other servers will reach it")
@@ -159,7 +145,6 @@ struct AddReplica {
         ->required();
     app.add_option("--data", data, "Its data directory; by default, named like the others'")
         ->type_name("DIRECTORY");
-    add_no_old_clients(app, no_old_clients);
     add_zone_of_member(app, zone);
     app.footer(
         "Needs the cluster key. The replica is a learner until it runs and has caught up, and the\n"
@@ -172,8 +157,7 @@ struct AddReplica {
         data.empty() ? "" : config::Path(options.config_file).parent_path() / data};
     replica.zone = zone;
     return run_change(options, [&] {
-      server::MemberChange change(options.load_config(), principals_or_none);
-      if (no_old_clients) change.assume_no_hidden_old_clients();
+      server::MemberChange change(options.load_config());
       const Member member = change.add_replica(replica);
       return answer_addition(options, member, change);
     });
@@ -201,7 +185,7 @@ struct AddFrontend {
     const config::Sequencer frontend{
         net::HostPort::parse(client_address), net::HostPort::parse(peer_address), {}, zone};
     return run_change(options, [&] {
-      server::MemberChange change(options.load_config(), principals_or_none);
+      server::MemberChange change(options.load_config());
       const Member member = change.add_frontend(kRole, frontend);
       return answer_addition(options, member, change);
     });
@@ -211,11 +195,9 @@ struct AddFrontend {
 template <Member::Role kRole>
 struct RemoveMember {
   unsigned index = 0;
-  bool no_old_clients = false;
 
   void declare(CLI::App& app) {
     add_index(app, "index", index);
-    if (kRole == Member::Role::kReplica) add_no_old_clients(app, no_old_clients);
     app.footer(
         "Needs the cluster key. If the server runs, it hands over its work and exits.\n"
         "See docs/members.md.");
@@ -224,8 +206,7 @@ struct RemoveMember {
   [[nodiscard]] Exit run(const Options& options) const {
     const Member member{kRole, static_cast<std::uint8_t>(index)};
     return run_change(options, [&] {
-      server::MemberChange change(options.load_config(), principals_or_none);
-      if (no_old_clients) change.assume_no_hidden_old_clients();
+      server::MemberChange change(options.load_config());
       change.remove(member);
       return answer(options, {{member.role_name(), index}},
                     fmt::format("removed {}, which now exits; turn off whatever restarts it\n{}",

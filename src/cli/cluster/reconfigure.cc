@@ -8,6 +8,7 @@
 #include "cli/cluster/changing.h"
 #include "cli/cluster/operating.h"
 #include "config/limit_keys.h"
+#include "server/old_cluster_check.h"
 
 namespace tidelock::cli {
 namespace {
@@ -59,18 +60,19 @@ struct Upgrade {
     }};
     const std::optional<server::UpgradeStatus> upgrade = upgrade_status(status, config);
     if (!upgrade) return fail_unserved(options, status, config);
-    const auto [stage, advice] = kStages.at(static_cast<std::size_t>(upgrade->stage));
+    auto [stage, advice] = kStages.at(static_cast<std::size_t>(upgrade->stage));
+    if (upgrade->version < nopaxos::kOldestServedVersion && !upgrade->obstacles.empty())
+      advice = server::kOldClusterRemedy;
     std::string text = fmt::format("cluster version {} of {}; {}: {}", upgrade->version,
                                    nopaxos::kLatestVersion, stage, advice);
     Json servers = Json::array();
     for (const server::Member member : server::members_of(config)) {
       const server::ProcessReport* process = status.process(member);
-      const bool known = process != nullptr && process->build.cluster_version != 0;
       Json& row =
           servers.emplace_back(Json{{"server", member.label()}, {"up", process != nullptr}});
       text += fmt::format("\n{:14}", member.name());
-      if (!known) {
-        text += process == nullptr ? "silent" : "unknown until a sequencer is upgraded";
+      if (process == nullptr) {
+        text += "silent";
         continue;
       }
       row["release"] = process->build.release;

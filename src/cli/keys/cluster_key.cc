@@ -144,13 +144,6 @@ struct Rotate : Rollout {
     return guard(options, kThenResume, [&] { return rotate(options); });
   }
 
-  // Until the upgrade is finalized, a server may go back to a release that knows no roles.
-  [[nodiscard]] bool is_finalized() const {
-    return std::ranges::any_of(status.replicas, [](const auto& replica) {
-      return replica && replica->config.version >= nopaxos::kVersion2;
-    });
-  }
-
   Exit rotate(const Options& options) {
     // The file's newest key may be the stolen one, and the later steps would keep it.
     if (const bool begun = keyring.keys.size() > 1; begun != resume) {
@@ -162,7 +155,7 @@ struct Rotate : Rollout {
     }
     if (!resume) {
       if (!may_step()) return blame_laggards(options, "Then run this command again");
-      is_finalized() ? keyring.add_key_with_roles() : keyring.add_key();
+      keyring.add_key_with_roles();
       if (!save()) return blame_overlap(options);
     }
     if (keyring.current != keyring.keys.back().epoch) {

@@ -9,7 +9,6 @@
 #include <tuple>
 
 #include "admin/members.h"
-#include "admin/old_key_record.h"
 #include "api/administrator.h"
 #include "base/error.h"
 #include "cli/flags.h"
@@ -149,27 +148,8 @@ struct AdminSession {
     return found;
   }
 
-  // The notes come first, since the change may be made though no answer comes. A key that has
-  // leaked must end even if this machine's disk is full.
   Result<leases::Principal> end_key(const leases::Principal& seen, const auto& change) {
-    const auto attempt = [](const auto& write, std::string_view risk) {
-      try {
-        write();
-        return true;
-      } catch (const Error& error) {
-        warn("tidelock: {}; so {}\n", error.what(), risk);
-        return false;
-      }
-    };
-    const Administer request = based_on(seen, change);
-    const server::OldKeyRecord record(config, keyring, request, seen);
-    const bool recorded =
-        attempt([&] { record.add(); }, "the `accept-loss` of 0.2.0 could revive this key");
-    Result<leases::Principal> changed = administrator.change(request);
-    if (recorded && !changed && changed.failure().code != Failure::Code::kUnknown) {
-      attempt([&] { record.withdraw(); }, "the `accept-loss` of 0.2.0 would make this change");
-    }
-    return changed;
+    return administrator.change(based_on(seen, change));
   }
 
   Exit conclude(Result<leases::Principal> principal, const fs::path& key_file = {}) {
@@ -261,10 +241,9 @@ struct Set : Target {
     const auto amend = [&](const leases::Principal& seen) {
       if (const Administer request = based_on(seen, edit);
           !find_problem(request, leases::kWidestLimits)) {
-        Result<leases::Principal> edited = session.administrator.change(request);
-        if (edited || edited.failure().message != leases::kNeedsFinalize) return edited;
+        return session.administrator.change(request);
       }
-      // Cluster version 1 has no Edit, and one that replaces many long prefixes fits no datagram.
+      // An Edit that replaces many long prefixes fits no datagram.
       const leases::Policy policy = policy_after(edit, seen);
       const bool endangers_leases = !force && lost_right_to_hold(seen.policy, policy);
       return session.administrator.change(

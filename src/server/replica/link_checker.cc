@@ -34,6 +34,10 @@ nopaxos::Roster LinkChecker::heard(Instant now) const {
   return lately;
 }
 
+Duration LinkChecker::oldest_proof(Instant now) const {
+  return age_of_oldest_proof(counts_until_, window_, now);
+}
+
 std::uint8_t LinkChecker::heard_sequencers(Instant now) const {
   static_assert(nopaxos::kMaxSequencers <= 8);
   std::uint8_t bits = 0;

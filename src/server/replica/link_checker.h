@@ -18,6 +18,7 @@ class LinkChecker {
   void receive(nopaxos::Node from, const nopaxos::LinkCheck& check, Instant now);
   // The process of each replica that it has heard within Timing::outage, and its own.
   [[nodiscard]] nopaxos::Roster heard(Instant now) const;
+  [[nodiscard]] Duration oldest_proof(Instant now) const;  // Of those.
   // One bit for each sequencer that has tried its link within a second.
   [[nodiscard]] std::uint8_t heard_sequencers(Instant now) const;
 

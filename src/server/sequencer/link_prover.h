@@ -29,6 +29,9 @@ class LinkProver {
       if (now >= proven_until_[index]) reached[index] = false;
     }
   }
+  [[nodiscard]] Duration oldest_proof(Instant now) const {
+    return age_of_oldest_proof(proven_until_, window_, now);
+  }
 
  private:
   const Duration window_;

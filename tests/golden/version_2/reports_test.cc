@@ -108,7 +108,12 @@ TEST(Golden, Orders) {
 TEST(Golden, Reports) {
   const std::vector reports = sample_reports();
   const std::vector released = recorded_each("reports.bin", reports, [](const auto& report) {
-    return encode_report(report, {.extension = "protobuf"});
+    // The releases' encoders also took the order that they answered.
+    if constexpr (requires { encode_report(report); }) {
+      return encode_report(report);
+    } else {
+      return encode_report(report, {.extension = "protobuf"});
+    }
   });
   for (std::size_t i = 0; i < reports.size(); ++i) {
     expect_read_as(decode_report(released.at(i)), reports[i]);

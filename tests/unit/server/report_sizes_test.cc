@@ -49,10 +49,9 @@ FrontendReport busy_frontend() {
 std::size_t size_of(const Report& report) {
   Numbered<Report> numbered{{kLargeCount}, report};
   numbered.challenge = {std::numeric_limits<std::uint64_t>::max(), Instant::max()};
-  const Bytes protobuf = encode_report(numbered, {.extension = "an order"});
-  const Bytes previous = encode_report(numbered, {});
-  EXPECT_TRUE(decode_report(protobuf) && decode_report(previous));
-  return std::max(protobuf.size(), previous.size());
+  const Bytes encoded = encode_report(numbered);
+  EXPECT_TRUE(decode_report(encoded));
+  return encoded.size();
 }
 
 TEST(ReportSizes, TheLargestOfASequencerFits) {

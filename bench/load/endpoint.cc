@@ -32,8 +32,8 @@ Endpoint::Endpoint(Surroundings& around, const Population& population)
 
 void Endpoint::open() {
   socket_.emplace(source_);
-  sealed_.emplace(client::Topology{around_.config.protocol.group, around_.frontends}, around_.key,
-                  static_cast<Link&>(*this), std::ref(around_.entropy), &recorder_);
+  sealed_.emplace(client::Topology{around_.frontends}, around_.key, static_cast<Link&>(*this),
+                  std::ref(around_.entropy), &recorder_);
 }
 
 void Endpoint::close() {

@@ -49,7 +49,7 @@ class Gallery {
   Gallery(const Plan& plan, std::size_t number, const config::Config& cluster)
       : names_(plan.names), plan_(plan.workload.watchers[number]), random_(plan.recipe.seed) {
     const seal::PrincipalKey key = seal::read_principal_key(cluster.client_key);
-    const client::Topology topology{cluster.protocol.group, resolve_frontends(cluster)};
+    const client::Topology topology{resolve_frontends(cluster)};
     for (std::uint32_t i = 0; i * plan_.per_socket < plan_.count; ++i) {
       const auto from = fmt::format("127.{}.{}.{}:0", 80 + number, i / 254 % 256, 1 + i % 254);
       poller_.watch(lines_.emplace_back(topology, key, net::Address::resolve(from)).socket.fd(), i);

@@ -267,7 +267,7 @@ typedef struct tidelock_options {
    */
   const char* sequencers; /* As `address`, but tried only after those. */
   int64_t max_wait_ms;    /* The cluster's limits.max_wait. */
-  uint32_t replicas;      /* Only servers of release 0.2 need it. */
+  uint32_t replicas;      /* Ignored: the cluster tells its members. */
 } tidelock_options;
 
 #define TIDELOCK_OPTIONS_INIT \

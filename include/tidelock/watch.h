@@ -53,7 +53,7 @@ struct Changes {
 
 struct WatchOptions {
   std::optional<Revision> after;  // By default, the newest.
-  // Changes are pushed. Where they cannot be, as before `upgrade finalize`, it asks this often.
+  // Changes are pushed. Where they cannot be, as during a failover, it asks this often.
   Millis interval{100};
 };
 

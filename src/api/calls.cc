@@ -5,16 +5,7 @@
 namespace tidelock::api {
 
 Pending<NameInfo> inspect(Engine& engine, leases::Inspect request) {
-  const leases::Request checked = request;
-  auto start = [&engine, request = std::move(request)](const auto& meeting, Instant now) {
-    engine.ranges().inspect(request, now, [&engine, meeting](const client::Reply& reply) {
-      if (const auto* whole = reply.as<leases::Inspected>())
-        return meeting->finish(to_public(*whole));
-      if (const auto* plain = reply.as<leases::Lease>()) return meeting->finish(to_public(*plain));
-      meeting->finish(to_failure(reply, engine));
-    });
-  };
-  return begin_if_valid<NameInfo>(engine, checked, std::move(start));
+  return plain_call<leases::Inspected>(engine, leases::Request(std::move(request)));
 }
 
 Pending<Released> release(Engine& engine, leases::Handle handle) {

@@ -45,8 +45,7 @@ Engine::Engine(const config::Config& config, const client::Settings& settings,
                Callbacks callbacks)
     : alarm_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "create a timer"),
       socket_(config, sources, poller_, waker_),
-      connection_({config.protocol.group, socket_.frontends(), routes}, key, *this,
-                  buffered_entropy()),
+      connection_({socket_.frontends(), routes}, key, *this, buffered_entropy()),
       client_(connection_.connection(), settings),
       acquirer_(client_),
       callbacks_(std::make_shared<CallbackThread>(callbacks)) {
@@ -206,7 +205,7 @@ void Engine::run_timed_jobs(Instant due, Instant now) {
 }
 
 bool Engine::rejected() const {
-  if (connection_.connection().other_group_size()) return true;
+  if (connection_.connection().has_met_old_servers()) return true;
   return connection_.channel().complaint() && !connection_.channel().connected();
 }
 
@@ -233,11 +232,9 @@ std::string Engine::with_key_problem(const std::string& message) const {
 }
 
 Failure Engine::explain_silence(bool may_have_effect) const {
-  if (const std::optional size = connection_.connection().other_group_size()) {
+  if (connection_.connection().has_met_old_servers()) {
     return {Failure::Code::kRejected,
-            fmt::format("the cluster's servers are too old to tell a client their number; upgrade "
-                        "them, or set replicas = {} in the client's configuration file",
-                        *size)};
+            "the cluster's servers run release 0.2.0, which this client cannot use; upgrade them"};
   }
   const std::optional<seal::Complaint>& complaint = connection_.channel().complaint();
   if (rejected()) return {Failure::Code::kRejected, with_key_problem(complaint->explain())};

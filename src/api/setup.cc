@@ -15,7 +15,6 @@ namespace {
 
 config::Config config_at(const std::string& addresses) {
   config::Config config;
-  config.protocol.group.replicas = 0;
   config.proxies = servers_at(addresses);
   return config;
 }
@@ -82,9 +81,7 @@ Setup read_setup(const ClientOptions& options, const config::Config& config) {
     return changed ? std::optional(file.key()) : std::nullopt;
   };
   return {.config = config,
-          .settings = {.retry_for = options.retry_for,
-                       .resolve_for = options.resolve_for,
-                       .max_wait = config.limits.max_wait},
+          .settings = {.retry_for = options.retry_for, .resolve_for = options.resolve_for},
           .key = file.key(),
           .sources = {.new_key = new_key,
                       .warn = options.on_warning ? options.on_warning : warn_on_standard_error}};

@@ -30,11 +30,6 @@ Group::~Group() {
   }
 }
 
-// Plain renewals leave a quarter of the group at a time, so that no burst is large.
-std::uint64_t Group::phase(Seat seat) const {
-  return all_.available() ? phase_ : phase_ * (2 * (seat / (leases::kSeats / 4)) + 1);
-}
-
 void Group::take(Occupant& occupant, leases::Millis ttl) {
   while (first_free_ < slots_.size() && slots_[first_free_].occupant != nullptr) ++first_free_;
   if (first_free_ == slots_.size()) slots_.emplace_back();
@@ -107,7 +102,6 @@ void Group::send_due_alone(bool all, Instant now) {
     const Slot slot = slots_[seat];
     if (slot.due > now || slot.named || !(all || slot.alone)) continue;
     send_alone(static_cast<Seat>(seat), now, slot.occupant->on_due(slot.due, now));
-    all_.probe(now);
   }
 }
 
@@ -203,7 +197,6 @@ void Group::note_pause(const leases::KeptAlive& answer, Instant now) {
 
 void Group::on_answer(const leases::Result& result, Instant now) {
   for (const Named& each : named_) prefetch_occupant(each.seat);
-  all_.note_answer(result, now);
   all_.note_delay(now - sent_at_);
   const leases::KeptAlive* answer = checked(result);
   if (answer != nullptr) note_pause(*answer, now);
@@ -252,6 +245,8 @@ void Group::on_answer(const leases::Result& result, Instant now) {
   give_up_at_ = kNever;
   waited_in_vain_ = {};
   if (answer == nullptr) {
+    // Until they are due, the new ones would only draw one refusal after another.
+    for (Slot& slot : slots_) unfreshen(slot);
     send_due_alone(/*all=*/!denied, now);
   } else if (identity_ == client_.identity()) {
     client_.note_seen(sent_at_, leases::Renewed{longest}, now);

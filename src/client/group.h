@@ -18,7 +18,7 @@ class Group {
   ~Group();
 
   [[nodiscard]] bool has_room() const { return taken_ < leases::kSeats; }
-  [[nodiscard]] std::uint64_t phase(leases::Seat seat) const;
+  [[nodiscard]] std::uint64_t phase() const { return phase_; }
 
   void take(Occupant& occupant, leases::Millis ttl);
   void leave(Occupant& occupant);

@@ -1,7 +1,6 @@
 #include "client/keep_alives.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "client/client.h"
 #include "client/group.h"
@@ -20,7 +19,7 @@ void Occupant::leave_seat() {
   if (group_ != nullptr) group_->leave(*this);
 }
 
-std::uint64_t Occupant::phase() const { return group_->phase(seat_); }
+std::uint64_t Occupant::phase() const { return group_->phase(); }
 
 void Occupant::fall_due_at(Instant due) { group_->fall_due_at(seat_, due); }
 
@@ -28,22 +27,11 @@ void Occupant::rejoin() { group_->rejoin(seat_); }
 
 KeepAlives::KeepAlives(Client& client) : client_(client) {}
 
-KeepAlives::~KeepAlives() { client_.connection().cancel(probe_); }
+KeepAlives::~KeepAlives() = default;
 
-// A frontend of release 0.2 would charge a keep-alive as much as the costliest request.
-bool KeepAlives::available() const {
-  return !refused_at_ && client_.identity() != leases::ClientId{} &&
-         client_.connection().has_heard_members();
-}
-
-bool KeepAlives::confirm_version_2(bool may_ask, Instant now) {
-  if (accepted_ || !may_ask || !client_.connection().has_heard_members()) return accepted_;
-  last_beat_ == leases::Beat{} ? send_probe(now) : probe(now);
-  return false;
-}
+bool KeepAlives::available() const { return client_.identity() != leases::ClientId{}; }
 
 void KeepAlives::abandon(Instant now) {
-  client_.connection().cancel(std::exchange(probe_, {}));
   for (const Pool& pool : pools_) {
     // NOLINTNEXTLINE(modernize-loop-convert): a handler may add a group.
     for (std::size_t i = 0; i < pool.groups.size(); ++i) pool.groups[i]->give_up_call(now);
@@ -79,27 +67,6 @@ void KeepAlives::note_room(std::uint32_t group) {
 
 leases::KeepAlive KeepAlives::begin(std::uint32_t group) {
   return {client_.identity(), ++last_beat_, client_.acknowledged(), group};
-}
-
-// Only a cluster that lacks keep-alives finds one of ours invalid.
-void KeepAlives::note_answer(const leases::Result& result, Instant now) {
-  const auto* failed = std::get_if<leases::Failed>(&result);
-  const bool refused = failed != nullptr && failed->reason == leases::Failed::Reason::kInvalid;
-  refused_at_ = refused ? std::optional(now) : std::nullopt;
-  accepted_ = !refused;
-}
-
-// An empty keep-alive beside the plain renewals, so that none of them waits for a refusal.
-void KeepAlives::probe(Instant now) {
-  if (refused_at_ && now >= *refused_at_ + kProbeInterval) send_probe(now);
-}
-
-void KeepAlives::send_probe(Instant now) {
-  if (probe_ != nopaxos::CallId{} || client_.identity() == leases::ClientId{}) return;
-  probe_ = client_.connection().call(begin(0), now, [this](leases::Result&& result, Instant at) {
-    probe_ = {};
-    note_answer(result, at);
-  });
 }
 
 }  // namespace tidelock::client

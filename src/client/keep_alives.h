@@ -6,7 +6,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "client/reply.h"
@@ -73,8 +72,6 @@ class Occupant {
 // One client's groups, and what they share.
 class KeepAlives {
  public:
-  // A cluster that has refused keep-alives is asked again at most this often.
-  static constexpr Duration kProbeInterval = 10s;
   // A keep-alive with this many fits the 576 bytes that IPv4 guarantees, on every link.
   static constexpr std::size_t kFewJoins = 12;
 
@@ -83,11 +80,8 @@ class KeepAlives {
   KeepAlives& operator=(const KeepAlives&) = delete;
   ~KeepAlives();
 
-  // False if the cluster has none, or the client has no identity.
-  [[nodiscard]] bool available() const;
-  // Whether the cluster has shown that it is at version 2.
-  [[nodiscard]] bool confirm_version_2(bool may_ask, Instant now);
-  void abandon(Instant now);  // Gives up those that are out.
+  [[nodiscard]] bool available() const;  // False while the client has no identity.
+  void abandon(Instant now);             // Gives up those that are out.
 
  private:
   friend class Group;
@@ -106,18 +100,12 @@ class KeepAlives {
   [[nodiscard]] Duration patience_with_large() const;
   void note_room(std::uint32_t group);
   [[nodiscard]] leases::KeepAlive begin(std::uint32_t group);
-  void note_answer(const leases::Result& result, Instant now);
-  void probe(Instant now);
-  void send_probe(Instant now);
 
   Client& client_;
   std::array<Pool, leases::kOwnGroups> pools_;
   leases::Beat last_beat_;
-  std::optional<Instant> refused_at_;  // Until the cluster is found to have keep-alives.
-  nopaxos::CallId probe_;
   Duration last_delay_{};
   Instant joins_few_until_ = Instant::min();
-  bool accepted_ = false;  // The latest answer was no refusal.
 };
 
 }  // namespace tidelock::client

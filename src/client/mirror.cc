@@ -103,10 +103,9 @@ void Mirror::step(Instant now) {
   } else if (now < follow_at_) {
     next = std::min(next, follow_at_);
   } else if (scans || queue_.empty()) {
-    following_ = reader_.next(
-        {leases::Subject::kChanges, prefix_, followed_},
-        {.until = hurries ? now : now + 1s, .ends_with_read = hurries, .takes_old_reads = false},
-        now, in_this_load(&Mirror::on_changes));
+    following_ = reader_.next({leases::Subject::kChanges, prefix_, followed_},
+                              {.until = hurries ? now : now + 1s, .ends_with_read = hurries}, now,
+                              in_this_load(&Mirror::on_changes));
   }
 
   while (!owed_syncs_.empty() && owed_syncs_.begin()->first <= now)

@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "leases/old_ranges.h"
-#include "leases/versions.h"
-
 namespace tidelock::client {
 namespace {
 
@@ -16,7 +13,6 @@ using nopaxos::StreamId;
 constexpr Duration kIdleStreamLasts = 2s;
 constexpr Duration kRestAfterNothing = 5ms;  // A follower keeps no pull open.
 constexpr unsigned kSilencesBeforeARead = 3;
-constexpr Duration kOldClusterLasts = 5s;
 constexpr std::uint32_t kFirstPagePieces = 16;
 
 void append(Piece& to, const Piece& piece) {
@@ -45,35 +41,6 @@ void RangeReader::pull(nopaxos::PullId id, std::uint32_t pieces, nopaxos::Slot f
   const bool overlaps = range.until.empty() && !listings_.contains(id.stream);
   client_.connection().pull(
       {id, pieces, floor, wire::encode<leases::Query>(std::move(range)), overlaps});
-}
-
-void RangeReader::read_once(const ReadRange& range, Instant now, ReplyHandler on_reply) {
-  std::optional old = leases::old_read_of(range);
-  if (old && now < is_old_until_) {
-    return client_.read(std::move(*old), now, [on_reply = std::move(on_reply)](Reply reply) {
-      if (reply.result) leases::turn_into_piece(*reply.result);
-      on_reply(reply);
-    });
-  }
-  const bool has_old = old.has_value();
-  client_.read(range, now, [=, this, on_reply = std::move(on_reply)](const Reply& reply) {
-    const auto* failed = reply.as<leases::Failed>();
-    if (!has_old || failed == nullptr || !leases::needs_finalize(*failed)) return on_reply(reply);
-    // A piece may have overtaken this answer.
-    if (is_old_until_ <= now) is_old_until_ = reply.ended + kOldClusterLasts;
-    read_once(range, reply.ended, on_reply);
-  });
-}
-
-void RangeReader::inspect(const leases::Inspect& inspect, Instant now, ReplyHandler on_reply) {
-  if (inspect.only_waiters) return client_.read(inspect, now, std::move(on_reply));
-  if (now < is_old_until_) return client_.read(inspect.get, now, std::move(on_reply));
-  client_.read(inspect, now, [=, this, on_reply = std::move(on_reply)](const Reply& reply) {
-    const auto* failed = reply.as<leases::Failed>();
-    if (failed == nullptr || !leases::is_unsupported(*failed)) return on_reply(reply);
-    is_old_until_ = reply.ended + kOldClusterLasts;
-    client_.read(inspect.get, reply.ended, on_reply);
-  });
 }
 
 // ---- Streams
@@ -212,7 +179,7 @@ void RangeReader::read(StreamId id, Stream& stream, Instant now) {
       tell(reply);
     }
   };
-  stream.patience.takes_old_reads ? read_once(range, now, take) : client_.read(range, now, take);
+  client_.read(range, now, take);
 }
 
 // The stream has had no record since the read began, though it may have moved on.
@@ -221,9 +188,7 @@ void RangeReader::take_in(Stream& stream, const Piece& piece, const Reply& reply
   if (piece.through > stream.ready.through) append(stream.ready, piece);
   stream.read_at = piece.more ? now : now + std::max(stream.patience.interval, stream.pause);
   // A pull from the earlier position would bring the same changes again.
-  const bool is_old = piece.after == leases::kFromOldRead;
-  if (stream.floor || !is_old) stream.puller.start_after(stream.ready.through);
-  if (is_old) return;
+  stream.puller.start_after(stream.ready.through);
   if (!stream.floor)
     stream.puller.expect_round_trip(std::min<Duration>(now - reply.first_sent, 100ms));
   stream.floor = client_.connection().answered_slot();
@@ -241,7 +206,6 @@ void RangeReader::on_pulled(const nopaxos::Pulled& pulled, Instant now) {
   stream->was_heard = true;
   const Duration wait = std::min(pulled.wait, nopaxos::kLongestPullWait);
   if (std::optional piece = leases::decode_piece(pulled.piece)) {
-    is_old_until_ = now;  // Only a finalized cluster sends pieces.
     // Names must not come from a follower whose history the cluster has left.
     if (stream->range.subject != leases::Subject::kChanges &&
         piece->newest < stream->floor_revision)
@@ -266,11 +230,9 @@ void RangeReader::on_pulled(const nopaxos::Pulled& pulled, Instant now) {
 // The read gives the first piece, and a floor. If there is more, one pull reads the page anew.
 void RangeReader::list(const leases::List& list, Instant now, ReplyHandler on_reply) {
   const ReadRange range{leases::Subject::kNames, list.prefix, list.after};
-  read_once(range, now, [this, range, on_reply = std::move(on_reply)](const Reply& reply) {
+  client_.read(range, now, [this, range, on_reply = std::move(on_reply)](const Reply& reply) {
     const auto* piece = reply.as<Piece>();
-    if (piece == nullptr || !piece->more || piece->after == leases::kFromOldRead) {
-      return on_reply(reply);
-    }
+    if (piece == nullptr || !piece->more) return on_reply(reply);
     const StreamId id = ++last_stream_;
     Listing& listing = listings_[id];
     listing.range = range;

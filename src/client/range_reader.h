@@ -16,8 +16,7 @@ namespace tidelock::client {
 // been answered is kept for a moment, for a call that goes on from there. It pulls only while a
 // call waits, so a slow caller fills no queue.
 //
-// A reply is a Piece, which may join many, or a failure. Before the cluster's upgrade is finalized,
-// it is made from the answer to a Watch or a List. A Connection has one RangeReader at most.
+// A reply is a Piece, which may join many, or a failure. A Connection has one RangeReader at most.
 // Destroy it only together with its Client.
 class RangeReader {
  public:
@@ -25,8 +24,7 @@ class RangeReader {
     Instant until = kNever;
     // Whether a call that finds no record by then makes a read, and so reflects every earlier call.
     bool ends_with_read = true;
-    Duration interval = 100ms;    // Between reads, while no stream is to be had.
-    bool takes_old_reads = true;  // A Watch lacks what a mirror needs.
+    Duration interval = 100ms;  // Between reads, while no stream is to be had.
     // Holders that were read ahead for another caller serve only if they are at least this new.
     leases::Revision not_before{};
   };
@@ -42,8 +40,6 @@ class RangeReader {
   void hurry(nopaxos::StreamId call, Instant now);  // Ends the patience of a call that is waiting.
   void stop_waiting(Instant now);                   // Of every call.
 
-  // Before the upgrade is finalized, its reply is that of a Get.
-  void inspect(const leases::Inspect& inspect, Instant now, ReplyHandler on_reply);
   // One page of names: one read, at one moment.
   void list(const leases::List& list, Instant now, ReplyHandler on_reply);
 
@@ -81,7 +77,6 @@ class RangeReader {
 
   void on_pulled(const nopaxos::Pulled& pulled, Instant now);
   void pull(nopaxos::PullId id, std::uint32_t pieces, nopaxos::Slot floor, leases::ReadRange range);
-  void read_once(const leases::ReadRange& range, Instant now, ReplyHandler on_reply);
 
   [[nodiscard]] Stream* find(nopaxos::StreamId id);
   [[nodiscard]] bool may_go_on(nopaxos::StreamId id, const Patience& patience) const;
@@ -102,8 +97,7 @@ class RangeReader {
   // The streams of names that are no older than any scan of their prefix.
   absl::btree_set<std::pair<Bytes, nopaxos::StreamId>> fresh_scans_;
   std::map<nopaxos::StreamId, Listing> listings_;
-  std::uint32_t page_pieces_ = 64;         // For the pages of a list after its first.
-  Instant is_old_until_ = Instant::min();  // The cluster has no ReadRange.
+  std::uint32_t page_pieces_ = 64;  // For the pages of a list after its first.
 };
 
 }  // namespace tidelock::client

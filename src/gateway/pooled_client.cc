@@ -47,9 +47,6 @@ void PooledClient::write(leases::Operation operation, Instant now, client::Reply
 }
 
 void PooledClient::read(leases::Request request, Instant now, client::ReplyHandler on_reply) {
-  if (const auto* inspect = std::get_if<leases::Inspect>(&request)) {
-    return ranges_.inspect(*inspect, now, counted(now, std::move(on_reply)));
-  }
   client_.read(std::move(request), now, counted(now, std::move(on_reply)));
 }
 

@@ -124,9 +124,6 @@ struct Responder {
   http::Response operator()(const leases::LineCleared& cleared) const {
     return json_response({{"removed", cleared.removed}, {"left", cleared.left}});
   }
-  http::Response operator()(const leases::Lease& lease) const {
-    return json_response(name_json(api::to_public(lease)));
-  }
   http::Response operator()(const leases::Inspected& inspected) const {
     return json_response(name_json(api::to_public(inspected)));
   }

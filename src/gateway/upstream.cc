@@ -24,11 +24,7 @@ constexpr Duration kLossCheckInterval = 200ms;
 
 Upstream::Upstream(const config::Config& config, const client::Settings& settings,
                    TokenFloors& floors, http::Loop& loop)
-    : loop_(loop),
-      floors_(floors),
-      group_(config.protocol.group),
-      settings_(settings),
-      socket_(config, {}, poller_, waker_) {
+    : loop_(loop), floors_(floors), settings_(settings), socket_(config, {}, poller_, waker_) {
   poller_.watch(waker_.fd());
   loop_.watch(poller_.fd(), [this] { receive(); });
   sweeper_.set(net::now());
@@ -125,8 +121,8 @@ void Upstream::grow(Pool& pool, Instant now) {
 }
 
 PooledClient& Upstream::add_client(Pool& pool) {
-  return pool.clients.emplace_back(client::Topology{group_, socket_.frontends()}, pool.key,
-                                   settings_, shared_, schedule_, *pool.party);
+  return pool.clients.emplace_back(client::Topology{socket_.frontends()}, pool.key, settings_,
+                                   shared_, schedule_, *pool.party);
 }
 
 bool Upstream::reaches_cluster(Instant now) {

@@ -67,7 +67,6 @@ class Upstream {
 
   http::Loop& loop_;
   TokenFloors& floors_;
-  nopaxos::Group group_;
   client::Settings settings_;
   client::KnownFrontends spread_;  // What every client has been given.
   net::Inbox inbox_;

@@ -54,6 +54,7 @@ class Arguments {
       add(Deferral{{id}, static_cast<Deferral::Reason>(number("reason")), time("delay")});
     }
     for (const std::uint64_t id : numbers("answer")) {
+      add(Members{{0, 1, 2}});
       add(Certified{{.votes = {{.replica = 0}, {.replica = 1}}}});
       add(Answer{{id}, wire::encode<leases::Result>(leases::Released{})});
     }
@@ -95,7 +96,7 @@ class Player : private Link {
  private:
   void apply(const std::string& verb, const Arguments& args) {
     if (verb == "open") {
-      Topology topology{{.replicas = 3}, {args.frontends("proxies"), args.frontends("sequencers")}};
+      Topology topology{{args.frontends("proxies"), args.frontends("sequencers")}};
       connection_.emplace(std::move(topology), static_cast<Link&>(*this),
                           [random = args.number("random")] { return random; });
     } else if (verb == "call") {

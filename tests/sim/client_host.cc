@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "sim/hand_renewals.h"
 #include "sim/world.h"
+#include "support/hand_renewals.h"
 
 namespace tidelock::sim {
 namespace {
@@ -11,7 +11,7 @@ namespace {
 leases::Terms terms_of(const Wish& wish) { return {wish.ttl, wish.limit, wish.value}; }
 
 client::Topology topology_of(const Plan& plan) {
-  client::Topology topology{plan.settings.group};
+  client::Topology topology;
   for (std::uint8_t i = 0; i < plan.proxies; ++i) {
     topology.frontends.proxies.push_back(Address::of(nopaxos::proxy_node(i)).endpoint());
   }
@@ -35,7 +35,7 @@ struct ClientHost::Running {
   client::Acquirer acquirer{client};
   client::Watcher watcher{client};
   client::RangeReader ranges{client};
-  HandRenewals hand_renewals{connection};
+  support::HandRenewals hand_renewals{connection};
   std::shared_ptr<client::Mirror> mirror;
   Bytes mirrored;
   leases::Revision judged;
@@ -177,17 +177,14 @@ CallPtr ClientHost::next(const std::shared_ptr<client::Bookmark>& bookmark, Dura
 
 CallPtr ClientHost::next(leases::ReadRange& range, Duration wait) {
   const auto call = open_call();
-  running_->ranges.next(
-      range, {.until = now() + wait, .interval = 30ms}, now(),
-      [this, &range, end = ends(call)](const client::Reply& reply) {
-        if (const auto* piece = reply.as<leases::Piece>()) {
-          world_.invariants.on_changes(range, *piece);
-          range.after = piece->through;
-          // A reader that takes the cluster for an old one goes on by Watch.
-          world_.invariants.allow_made_up({range.prefix, leases::revision_at(range.after)});
-        }
-        end(reply);
-      });
+  running_->ranges.next(range, {.until = now() + wait, .interval = 30ms}, now(),
+                        [this, &range, end = ends(call)](const client::Reply& reply) {
+                          if (const auto* piece = reply.as<leases::Piece>()) {
+                            world_.invariants.on_changes(range, *piece);
+                            range.after = piece->through;
+                          }
+                          end(reply);
+                        });
   return call;
 }
 

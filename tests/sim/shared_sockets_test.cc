@@ -36,9 +36,8 @@ class SharedSocket final : public Process, private client::Link {
   SharedSocket(World& world, std::uint16_t index, std::size_t clients, RetryFigures& figures)
       : Process(world, {Address::Kind::kClient, index}),
         id_{world.random.bits(), world.random.bits()},
-        connection_({world.plan.settings.group,
-                     {.sequencers = {Address::of(nopaxos::sequencer_node(0)).endpoint()}}},
-                    *this, world.random.entropy()),
+        connection_({{.sequencers = {Address::of(nopaxos::sequencer_node(0)).endpoint()}}}, *this,
+                    world.random.entropy()),
         figures_(figures) {
     while (clients_.size() < clients) clients_.emplace_back(connection_).enrol(now());
     wake();

@@ -79,8 +79,8 @@ TEST(Watch, AWatcherThatIsSeveralPagesBehindMissesNoChange) {
 TEST(Election, ACandidateOutwaitsTheLongestWaitAndSucceedsALeaderThatIsCutOff) {
   Cluster cluster({.limits = {.max_wait = 1s}});
   const Wish term{.ttl = 1s, .wait = client::kForever, .auto_renew = true};
-  ClientHost& ada = cluster.add_client({.max_wait = 1s});
-  ClientHost& bob = cluster.add_client({.max_wait = 1s});
+  ClientHost& ada = cluster.add_client();
+  ClientHost& bob = cluster.add_client();
   const CallPtr first = cluster.await(ada.acquire("chief", term));
   const CallPtr second = bob.acquire("chief", term);
   const auto observer = follow(leases::Get{"chief"});

@@ -12,7 +12,6 @@ Workload::Workload(Cluster& cluster) : world_(cluster.world()), random_(world_.r
     clients_.push_back(&cluster.add_client({
         .retry_for = random_.one_of<Duration>({30ms, 300ms, 5s}),
         .resolve_for = random_.one_of<Duration>({100ms, 5s}),
-        .max_wait = 300ms,
     }));
     if (i % 2 == 1) clients_.back()->hear_notices();
     think(*clients_.back());

@@ -104,7 +104,7 @@ TEST_F(Api, ASavedHandleGivesNobodyElseABeliefWhileItsHolderRuns) {
 }
 
 TEST(FinalizedApi, ALeaseIsReleasedIfItWasRevokedBeforeItsHandOff) {
-  testing::LoopbackService service(/*finalized=*/true);
+  testing::LoopbackService service;
   Client ada({.config_file = service.config_file});
   Client bob({.config_file = service.config_file});
   for (const bool destroyed_first : {false, true}) {
@@ -119,7 +119,7 @@ TEST(FinalizedApi, ALeaseIsReleasedIfItWasRevokedBeforeItsHandOff) {
 }
 
 TEST(FinalizedApi, ALeaseIsReleasedIfItsHandOffWasUnknownAndThenRevoked) {
-  testing::LoopbackService service(/*finalized=*/true);
+  testing::LoopbackService service;
   Client ada({.config_file = service.config_file, .retry_for = 1s, .resolve_for = 1ms});
   Client bob({.config_file = service.config_file});
   std::optional lease = ada.acquire("printer", {.ttl = 1h, .wait = 1min}).wait().value();
@@ -391,31 +391,29 @@ TEST(Fork, JobsThatHaveTheirParentsProcessIdDrawDifferentKeys) {
   EXPECT_FALSE(alike);
 }
 
-TEST_F(Api, AClientsOwnFileNeedsOnlyAKeyTheNumberOfReplicasAndOneProxy) {
+TEST_F(Api, AClientsOwnFileNeedsOnlyAKeyAndOneProxy) {
   const config::Path file = service.folder / "own.toml";
   std::ofstream(file) << fmt::format(
       "client_key = 'client.key'\nproxies = [{{ client_address = '{}' }}]\n",
       config::load(service.config_file).sequencers[0].client_address.text());
-  // This service sends no Members, like one of release 0.2.
-  EXPECT_THAT(Client({.config_file = file}).get("printer").wait().failure().message,
-              HasSubstr("set replicas = 5"));
-  std::ofstream(file, std::ios::app) << "replicas = 5";
   EXPECT_TRUE(Client({.config_file = file}).acquire("printer").wait());
 }
 
-TEST_F(Api, AWrongNumberOfReplicasIsExplained) {
-  const config::Path file = service.folder / "own.toml";
-  for (const int replicas : {3, 7}) {
-    std::ofstream(file) << fmt::format(
-        "client_key = 'client.key'\nreplicas = {}\nproxies = [{{ client_address = '{}' }}]\n",
-        replicas, config::load(service.config_file).sequencers[0].client_address.text());
-    const Result<Lease> lease =
-        Client({.config_file = file, .retry_for = 30s}).acquire("printer").wait();
-    ASSERT_FALSE(lease);
-    EXPECT_EQ(lease.failure().code, Code::kRejected);
-    EXPECT_THAT(lease.failure().message, HasSubstr("set replicas = 5"));
-    EXPECT_EQ(ada.get("printer").wait()->holder_count, 0U);
-  }
+TEST(OldServers, OfTheFirstReleaseAreNamedAndNeverBelieved) {
+  const testing::LoopbackService service(testing::LoopbackService::kFirstRelease);
+  const Result<Lease> lease =
+      Client({.config_file = service.config_file, .retry_for = 1h}).acquire("printer").wait();
+  ASSERT_FALSE(lease);
+  EXPECT_EQ(lease.failure().code, Code::kRejected);
+  EXPECT_THAT(lease.failure().message, HasSubstr("run release 0.2.0"));
+}
+
+TEST(OldServers, AtClusterVersion1FailEveryReadWithTheRemedy) {
+  const testing::LoopbackService service(testing::LoopbackService::kUnfinalized);
+  Client client({.config_file = service.config_file, .retry_for = 1h});
+  EXPECT_THAT(client.get("printer").wait().failure().message, HasSubstr("upgrade finalize"));
+  EXPECT_THAT(client.list("").wait().failure().message, HasSubstr("upgrade finalize"));
+  EXPECT_THAT(client.watch("").wait().failure().message, HasSubstr("upgrade finalize"));
 }
 
 TEST_F(Api, AKeyFileThatHangsStopsNeitherCallsNorClosing) {

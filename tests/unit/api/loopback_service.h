@@ -18,8 +18,11 @@ namespace tidelock::testing {
 
 class LoopbackService {
  public:
-  explicit LoopbackService(bool finalized = false) {
-    if (finalized) service_.finalize_upgrade();
+  enum Age { kCurrent, kUnfinalized, kFirstRelease };
+
+  explicit LoopbackService(Age age = kCurrent) {
+    if (age == kCurrent) service_.finalize_upgrade();
+    service_.sends_members = age != kFirstRelease;
     std::filesystem::create_directories(folder);
     config::Config config = config::on_one_machine(folder, net::Address::resolve("127.0.0.1:1"));
     config.sequencers[0].client_address = socket_.address();

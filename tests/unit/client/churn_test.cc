@@ -79,14 +79,14 @@ struct Churn {
   int taken = 0;
 };
 
-TEST(Churning, CostsARunningHolderNoLeaseThroughAnUpgradeAndNewIdentities) {
+TEST(Churning, CostsARunningHolderNoLeaseThroughALackOfGroupsAndNewIdentities) {
   for (std::uint64_t seed = 1; seed <= kChurnSeeds; ++seed) {
     SCOPED_TRACE(seed);
-    Churn churn(Servers::kUnfinalized, seed);
+    Churn churn(Servers::kWithoutGroups, seed);
     churn.world.loss = 0.01;
     churn.world.one_way = [&] { return nopaxos::Micros(200 + churn.below(4000)); };
     for (int step = 0; step < 3000; ++step) {
-      if (step == 300) churn.world.service.finalize_upgrade();
+      if (step == 300) churn.world.service.room_for_groups = UINT32_MAX;
       if (step % 700 == 699) churn.end_adas_identity();
       churn.step();
     }

@@ -62,7 +62,7 @@ TEST(RenewalTimes, LeasesThatWereGrantedApartShareDatagramsAndAreRenewedInTime) 
     world.run_for(ttl * 32);
 
     EXPECT_EQ(renewals.total, 24 * 100);
-    EXPECT_EQ(ada.datagrams, usual_servers() == Servers::kCurrent ? 100 : 200);
+    EXPECT_EQ(ada.datagrams, 100);
     EXPECT_GE(renewals.least_left, Duration(ttl) * 2 / 3 - 1ms);
   }
 }
@@ -89,7 +89,7 @@ TEST(RenewalTimes, ManyLeasesAreRenewedAGroupAtATime) {
   renewals.at.clear();
   world.run_for(30s);
 
-  EXPECT_LE(renewals.largest_burst(), usual_servers() == Servers::kCurrent ? leases::kSeats : 64);
+  EXPECT_LE(renewals.largest_burst(), leases::kSeats);
 }
 
 TEST(RenewalTimes, ALeaseThatIsRevokedDoesNotAffectTheOthersInItsGroup) {
@@ -396,38 +396,32 @@ TEST_F(LittleRoomForGroups, LeasesThatWereReleasedLongBeforeTheirDeadlinesKeepNo
   EXPECT_EQ(other_calls_in(2s), 0);
 }
 
-struct GroupsBeforeFinalize : Groups {
-  GroupsBeforeFinalize() : Groups(Servers::kUnfinalized) {}
+struct RefusedGroups : Groups {
+  RefusedGroups() : Groups(Servers::kWithoutGroups) {}
 };
 
-TEST_F(GroupsBeforeFinalize, RenewalsArePlainUntilTheUpgradeIsFinalized) {
+TEST_F(RefusedGroups, RenewalsArePlainUntilThereIsRoom) {
   held.hold(ada, 3s, 300);
   world.run_for(2s);
   EXPECT_EQ(other_calls_in(28'800ms), 30 * 300);
-  EXPECT_LE(ada.keep_alives.size(), 3);
 
-  world.service.finalize_upgrade();
-  world.run_for(KeepAlives::kProbeInterval + 3s);
+  world.service.room_for_groups = UINT32_MAX;
+  world.run_for(3s);
   EXPECT_EQ(other_calls_in(10s), 0);
   EXPECT_THAT(ada.changes, IsEmpty());
 }
 
-struct GroupsOfTheLastRelease : Groups {
-  GroupsOfTheLastRelease() : Groups(Servers::kReleased) {}
-};
+TEST_F(RefusedGroups, NewLeasesDoNotAskToJoinAgainAndAgain) {
+  held.hold(ada, 30s, 2000);
+  world.run_for(1s);
+  EXPECT_LE(held.total, 2000);
+}
 
-TEST_F(GroupsOfTheLastRelease, PlainRenewalsOvertakeOrdinaryCalls) {
+TEST_F(RefusedGroups, PlainRenewalsOvertakeOrdinaryCalls) {
   held.hold(ada, 2s);
   world.ordinary_calls_wait = 4s;
   for (int i = 0; i < 1000; ++i) ada.get("x");
   world.run_for(5s);
-  EXPECT_THAT(ada.changes, IsEmpty());
-}
-
-TEST_F(GroupsOfTheLastRelease, AreNeverAskedFor) {
-  held.hold(ada, 3s, 100);
-  world.run_for(30s);
-  EXPECT_THAT(ada.keep_alives, IsEmpty());
   EXPECT_THAT(ada.changes, IsEmpty());
 }
 

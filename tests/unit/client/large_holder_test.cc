@@ -1,23 +1,26 @@
 #include <fmt/core.h>
 
+#include "support/hand_renewals.h"
 #include "unit/client/world.h"
 
 namespace tidelock::client {
 namespace {
 
-// Leases that renew themselves without keep-alives, and a count of the renewals that failed.
+// Leases that are renewed one by one, and a count of the renewals that failed.
 struct LargeHolder : ::testing::Test {
   void hold(std::size_t count, leases::Millis ttl) {
-    const Upkeep upkeep{.auto_renew = true, .on_renewal = [this](const Holding& holding, auto...) {
-                          return [this, ttl = holding.ttl()](const Reply& reply) {
-                            if (reply.as<leases::Renewed>() == nullptr) ++failed;
-                            renewed_ttls.push_back(ttl);
-                          };
-                        }};
-    const auto keep = [this](Acquired&& got) { held.push_back(got.holdings.at(0)); };
+    const auto on_renewal = [this, ttl](auto&&...) {
+      return [this, ttl](const Reply& reply) {
+        if (reply.as<leases::Renewed>() == nullptr) ++failed;
+        renewed_ttls.push_back(ttl);
+      };
+    };
+    const auto keep = [=, this](Acquired&& got) {
+      renewals.keep(held.emplace_back(got.holdings.at(0)), ttl, on_renewal, world.now);
+    };
     for (std::size_t i = 1; i <= count; ++i) {
       ada.acquirer.acquire(fmt::format("{}/{}", ttl.count(), i), {ttl}, {}, world.now,
-                           {upkeep, keep});
+                           {.on_end = keep});
       if (i % 1000 == 0 || i == count) world.run_until([&] { return ada.client.idle(); });
     }
   }
@@ -27,8 +30,9 @@ struct LargeHolder : ::testing::Test {
     ada.mute = false;
   }
 
-  World world{Servers::kReleased};
+  World world;
   World::User& ada = world.user({.retry_for = 1min});
+  support::HandRenewals renewals{ada.connection};
   std::vector<std::shared_ptr<Holding>> held;
   std::size_t failed = 0;
   std::vector<leases::Millis> renewed_ttls;

@@ -52,7 +52,7 @@ TEST_F(ManyWaits, DoNotHoldBackADueRenewalThoughTheyAreOnlyThirtyTwo) {
   EXPECT_EQ(world.service.census().waiters, 32);
 }
 
-// Up to 32 waits keep their polls urgent, and at the usual pace those take all of so small a rate.
+// A poll for each wait would take all of so small a rate.
 TEST_F(ManyWaits, LeaveAShareOfASmallRateThoughTheyAreOnlyThirtyTwo) {
   for (; adas.size() > 32; adas.pop_back()) adas.back()->release(world.now, {});
   world.run_for(1s);
@@ -69,7 +69,7 @@ TEST_F(ManyWaits, LeaveAShareOfATinyRateThoughTheyAreOnlyThirtyTwo) {
   ASSERT_EQ(world.service.census().waiters, 32);
   world.rate = 30;
   world.run_for(10s);
-  EXPECT_WITH_KEEP_ALIVES(world.await(bob.get("printer")).outcome == Outcome::kDone);
+  EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone);
 }
 
 // Polls that starve a batch of writes use up the write numbers, and the batch then becomes urgent.
@@ -191,7 +191,7 @@ TEST_F(ManyWaitsAndARival, LoseNoTurnThoughAllComeAtOnce) {
   queue_rivals();
   world.one_way = [] { return 25ms; };
   world.run_for(2s);
-  EXPECT_WITH_KEEP_ALIVES(release_all(0s) == 0);
+  EXPECT_EQ(release_all(0s), 0);
 }
 
 // As when a gang that had all of those names ends, in overload.
@@ -206,14 +206,14 @@ TEST_F(ManyWaitsAndARival, LoseNoTurnOnASlowPath) {
   queue_rivals();
   world.one_way = [] { return 80ms; };
   world.run_for(8s);
-  EXPECT_WITH_KEEP_ALIVES(release_all(10s) == 0);
+  EXPECT_EQ(release_all(10s), 0);
 }
 
 TEST_F(ManyWaitsAndARival, LoseNoTurnOnAVerySlowPath) {
   queue_rivals();
   world.one_way = [] { return 200ms; };
   world.run_for(8s);
-  EXPECT_WITH_KEEP_ALIVES(release_all(10s) == 0);
+  EXPECT_EQ(release_all(10s), 0);
 }
 
 TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreThirtyTwoAndTheClientIsOverItsRate) {
@@ -225,11 +225,11 @@ TEST_F(ManyWaitsAndARival, LoseNoTurnWhileTheirPollsAreSlowForTheSakeOfReads) {
 }
 
 TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreFortyAndTheClientIsOverItsRate) {
-  EXPECT_WITH_KEEP_ALIVES(turns_lost_over_the_rate(40) == 0);
+  EXPECT_EQ(turns_lost_over_the_rate(40), 0);
 }
 
 TEST_F(ManyWaitsAndARival, LoseNoTurnThoughTheClientIsOverItsRate) {
-  EXPECT_WITH_KEEP_ALIVES(turns_lost_over_the_rate(200) == 0);
+  EXPECT_EQ(turns_lost_over_the_rate(200), 0);
 }
 
 // Plain renewals would use up the write numbers behind Bob's backlog, and then no poll could leave.
@@ -244,7 +244,74 @@ TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreFourAndABacklogOfWritesIsOverTheRa
   world.rate = 50;
   for (int i = 0; i < 1000; ++i) bob.write(take("more/" + std::to_string(i)));
   world.run_for(4s);
-  EXPECT_WITH_KEEP_ALIVES(release_all(2s) == 0);
+  EXPECT_EQ(release_all(2s), 0);
+}
+
+// Bob's principal has no room for further groups, so the places beyond his first group poll.
+struct ManyPolls : ManyWaitsAndARival {
+  ManyPolls() {
+    world.service.room_for_groups = leases::kOwnGroups;
+    world.run_for(1s);
+  }
+};
+
+TEST_F(ManyPolls, DoNotHoldBackADueRenewal) {
+  for (const int rate : {200, 10}) {
+    bob.auto_renew = true;
+    const auto held = bob.hold("printer/" + std::to_string(rate), 3s);
+    world.rate = rate;
+    world.run_for(20s);
+    EXPECT_TRUE(bob.changes.empty()) << rate;
+    world.rate.reset();
+  }
+}
+
+TEST_F(ManyPolls, LeaveAShareOfTheRateToOrdinaryCalls) {
+  world.rate = 200;
+  world.run_for(10s);
+  EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone);
+}
+
+TEST_F(ManyPolls, LeaveRoomForOrdinaryCallsOnASlowPath) {
+  world.one_way = [] { return 100ms; };
+  world.run_for(10s);
+  EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone);
+}
+
+TEST_F(ManyPolls, StayUrgentWithinTheRate) {
+  bob.calls = {};
+  bob.keep_alives.clear();
+  world.run_for(5s);
+  EXPECT_GT(bob.calls.urgent.size(), bob.keep_alives.size());
+  EXPECT_TRUE(bob.calls.ordinary.empty());
+}
+
+TEST_F(ManyPolls, AreOvertakenByATurn) {
+  world.one_way = [] { return 25ms; };  // A round of polls takes over a second.
+  world.run_for(5s);
+  for (const std::size_t i : {0U, 300U, 600U, 900U}) {
+    const Instant released = world.now;
+    adas[i]->release(released, {});
+    EXPECT_EQ(world.await(bobs[i]).ending, Ending::kGranted);
+    EXPECT_LT(world.now - released, 200ms);
+  }
+}
+
+TEST_F(ManyPolls, LoseNoTurnOnASlowPath) {
+  queue_rivals();
+  world.one_way = [] { return 200ms; };
+  world.run_for(8s);
+  KNOWN_ISSUE(release_all(10s) == 0);
+}
+
+TEST_F(ManyPolls, LoseNoTurnThoughTheClientIsOverItsRate) {
+  KNOWN_ISSUE(turns_lost_over_the_rate(1000) == 0);
+}
+
+TEST_F(ManyPolls, KeepTheirPlacesThoughTheyHearNoAnswers) {
+  bob.deaf = true;
+  world.run_for(35s);
+  KNOWN_ISSUE(world.service.census().waiters == 1000);
 }
 
 TEST_F(ManyWaits, EndThoughTheirPollsHadNoRoom) {

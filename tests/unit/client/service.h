@@ -68,10 +68,17 @@ class Service : private nopaxos::OutputSink {
       std::tie(first_caller_, first_messages_) = std::pair(caller, messages);
     const Calls calls(messages);
     std::vector<nopaxos::Request> requests;
-    for (const nopaxos::Call& call : calls.calls) requests.push_back({caller, call.id, call.body});
     advice_ = calls.advice(advised_wait);
     if (crowded) wire::put<nopaxos::ToClient>(advice_, nopaxos::Crowded{});
     ++slot_;
+    for (const nopaxos::Call& call : calls.calls) {
+      if (has_room_for(call.body)) {
+        requests.push_back({caller, call.id, call.body});
+      } else {
+        const leases::Failed full{leases::Failed::Reason::kFull, "no room for a group"};
+        emit({caller.connection, call.id, wire::encode<leases::Result>(full)});
+      }
+    }
     machine_->execute(clock, requests, *this);
   }
 
@@ -96,10 +103,18 @@ class Service : private nopaxos::OutputSink {
   nopaxos::Micros advised_wait = 4ms;
   bool crowded = false;
   bool sends_notices = true;
-  bool sends_members = false;  // A frontend of release 0.2 does not.
+  bool sends_members = true;                   // A frontend of release 0.2.0 does not.
+  std::uint32_t room_for_groups = UINT32_MAX;  // A client's keep-alives for later ones are refused.
   std::function<void(nopaxos::Certificate&)> tamper = [](nopaxos::Certificate&) {};
 
  private:
+  [[nodiscard]] bool has_room_for(ByteView body) const {
+    if (room_for_groups == UINT32_MAX) return true;
+    const std::optional request = wire::decode<leases::Request>(body);
+    const auto* keep_alive = request ? std::get_if<leases::KeepAlive>(&*request) : nullptr;
+    return keep_alive == nullptr || keep_alive->group < room_for_groups;
+  }
+
   void start_over(const leases::Limits& limits) {
     const bool is_finalized = machine_->config().version > nopaxos::kVersion1;
     machine_ = std::make_unique<leases::LeaseMachine>(limits);

@@ -36,10 +36,8 @@ struct Streaming {
   std::size_t ended = 0;
 };
 
-TEST(Streaming, WidensItsWindowOnlyAtVersion2) {
+TEST(Streaming, WidensItsWindow) {
   EXPECT_EQ(Streaming().run_until_ended(), leases::kWideWindow - Streaming::kBatch);
-  EXPECT_EQ(Streaming(Servers::kUnfinalized).run_until_ended(), Streaming::kBatch);
-  EXPECT_EQ(Streaming(Servers::kReleased).run_until_ended(), Streaming::kBatch);
 }
 
 TEST(Streaming, RunsEachWriteOnceThroughLossAndReordering) {
@@ -74,10 +72,14 @@ TEST(Streaming, LeavesNumbersForARenewalAfterItHasEnded) {
 
 TEST(Streaming, GoesOnAtThePaceOfBatchesWhenThereIsNoRoomForResults) {
   Streaming stream(Servers::kCurrent, {.max_results = 1});
-  Streaming narrow(Servers::kUnfinalized, {.max_results = 1});
   stream.run_until_ended();
-  narrow.run_until_ended();
-  EXPECT_LT(stream.world.now - stream.world.start, 2 * (narrow.world.now - narrow.world.start));
+  World narrow(Servers::kCurrent, {.max_results = 1});
+  World::User& bob = narrow.user({.retry_for = 1min});
+  for (std::size_t i = 1; i <= Streaming::kWrites; ++i) {
+    bob.write(take(std::to_string(i)));
+    if (i % Streaming::kBatch == 0) narrow.run_until([&] { return bob.client.idle(); });
+  }
+  EXPECT_LT(stream.world.now - stream.world.start, 2 * (narrow.now - narrow.start));
   EXPECT_LT(stream.begun(), Streaming::kWrites * 11 / 10);
 }
 

@@ -171,11 +171,11 @@ TEST_F(SpentHandles, AReleaseAfterAnUnknownTransferFreesTheName) {
   EXPECT_TRUE(rival->has_value());
 }
 
-TEST(EndlessWait, KeepsItsPlaceBeyondTheMaxWaitOfItsFile) {
+TEST(EndlessWait, KeepsItsPlaceAheadOfALaterWait) {
   World world{Servers::kCurrent};
   World::User& holder = world.user();
   const auto held = holder.hold("a", 1min);
-  const auto first = world.user({.max_wait = 5s}).acquire("a", 1min, kForever);
+  const auto first = world.user().acquire("a", 1min, kForever);
   world.run_for(1s);
   const auto second = world.user().acquire("a", 1min, 1min);
   world.run_for(10s);
@@ -183,13 +183,6 @@ TEST(EndlessWait, KeepsItsPlaceBeyondTheMaxWaitOfItsFile) {
   world.run_for(1s);
   EXPECT_TRUE(first->has_value());
   EXPECT_FALSE(second->has_value());
-}
-
-TEST(EndlessWait, GoesByItsFileBeforeFinalize) {
-  World world{Servers::kUnfinalized, {.max_wait = 5s}};
-  world.user().hold("a", 12s);
-  EXPECT_EQ(world.await(world.user({.max_wait = 5s}).acquire("a", 1min, kForever)).holdings.size(),
-            1);
 }
 
 }  // namespace

@@ -254,7 +254,7 @@ TEST_F(Waiting, AWaiterThatHearsNoAnswersKeepsItsPlace) {
   world.run_for(2s);
   held->release(world.now, {});
   world.run_for(1s);
-  EXPECT_WITH_KEEP_ALIVES(cyds->has_value());
+  EXPECT_TRUE(cyds->has_value());
 }
 
 TEST_F(Waiting, APlaceThatWasWonAsAnOutageBeganIsKept) {

@@ -189,7 +189,7 @@ TEST(Window, RenewalsLeaveTheReserveToLongBusyAnswers) {
 
 TEST(Window, TheLongestBusyAnswersCostNoLeaseThoughTheServiceIsFar) {
   const Bytes name(leases::kMaxName, 'n');
-  EXPECT_WITH_KEEP_ALIVES(doubts_beside_busy_answers(130, 40ms, name, leases::kMaxValue) == 0);
+  EXPECT_EQ(doubts_beside_busy_answers(130, 40ms, name, leases::kMaxValue), 0);
 }
 
 // Ada holds a lease for 6 s, so a renewal is due after 1 s. Ordinary calls take 4 s.

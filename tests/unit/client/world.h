@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdlib>
 #include <list>
 #include <map>
 #include <random>
@@ -25,20 +24,8 @@ using Later = std::shared_ptr<std::optional<T>>;
 // none.
 enum class Mode { kActive, kStandby, kOverloaded, kDead };
 
-enum class Servers { kReleased, kUnfinalized, kCurrent };
-
-// CMakeLists.txt runs these tests a second time, against servers that have no keep-alives.
-inline Servers usual_servers() {
-  // NOLINTNEXTLINE(concurrency-mt-unsafe)
-  return std::getenv("TIDELOCK_TEST_RELEASED") != nullptr ? Servers::kReleased : Servers::kCurrent;
-}
-
-// Ends a test of what only keep-alives promise. With servers that have none, it is a known issue.
-#define EXPECT_WITH_KEEP_ALIVES(holds)                            \
-  do {                                                            \
-    if (usual_servers() != Servers::kCurrent) KNOWN_ISSUE(holds); \
-    EXPECT_TRUE(holds);                                           \
-  } while (false)
+// Without groups, every keep-alive is refused, as those beyond a client's first two groups can be.
+enum class Servers { kUnfinalized, kWithoutGroups, kCurrent };
 
 class World {
  public:
@@ -105,11 +92,11 @@ class World {
   };
 
   explicit World(const leases::Limits& limits = {}, Instant first_reading = Instant(1000h),
-                 Servers servers = usual_servers())
+                 Servers servers = Servers::kCurrent)
       : start(first_reading),
         service(limits, [this](auto to, ByteView datagram) { answer(to, datagram); }) {
-    service.sends_members = servers != Servers::kReleased;
-    if (servers == Servers::kCurrent) service.finalize_upgrade();
+    if (servers == Servers::kWithoutGroups) service.room_for_groups = 0;
+    if (servers != Servers::kUnfinalized) service.finalize_upgrade();
     tick();
   }
   explicit World(Servers servers, const leases::Limits& limits = {})

@@ -5,7 +5,7 @@
 
 #include "client/holding.h"
 
-namespace tidelock::sim {
+namespace tidelock::support {
 
 // A program that renews each of its leases with a call of its own, as one behind a gateway must.
 // It keeps the library's schedule, but asks far more of the service than keep-alives would.
@@ -67,4 +67,4 @@ class HandRenewals {
   std::uint64_t phase_ = 0;
 };
 
-}  // namespace tidelock::sim
+}  // namespace tidelock::support

@@ -78,9 +78,9 @@ func (c *Client) Acquire(ctx context.Context, name string, options Options) (*Le
 }
 
 func (w *waiter) wait(ctx context.Context, name string) (*Lease, error) {
-	c, longest, longestWait := w.client, longestPause, widestWait
+	c, longest := w.client, longestPause
 	for pause := firstPause; ; pause = least(2*pause, longest) {
-		wait := longestWait
+		wait := widestWait
 		if deadline, ok := ctx.Deadline(); ok {
 			wait = most(least(wait, time.Until(deadline)), time.Millisecond)
 		}
@@ -105,7 +105,7 @@ func (w *waiter) wait(ctx context.Context, name string) (*Lease, error) {
 			leases, place, err = w.ask(ctx, newWrite(preempt{asked, optional(noNewVictim)}))
 		}
 		if w.preempts && !revokes && errors.Is(err, ErrBusy) {
-			// Cluster version 2 reserves no second place, so there the preemptor goes to the back.
+			// This client has a reserved place or a lease there already, so the preemptor goes to the back.
 			leases, place, err = w.ask(ctx, newWrite(asked))
 		}
 		if place != nil {
@@ -113,10 +113,6 @@ func (w *waiter) wait(ctx context.Context, name string) (*Lease, error) {
 		}
 		if err == nil {
 			return leases[0], nil
-		}
-		if errors.Is(err, ErrInvalid) && wait > c.session.config.MaxWait {
-			longestWait = c.session.config.MaxWait // Cluster version 1 refuses a wait that later ones cut short.
-			continue
 		}
 		// It is in its own way, or missed its turn, or heard of its grant too late.
 		missed := errors.Is(err, ErrBusy) || errors.Is(err, ErrGone) || errors.Is(err, ErrTooLate)

@@ -46,18 +46,9 @@ func (c *Client) Waiters(ctx context.Context, name string, after Token) (NameInf
 	return found.info(), err
 }
 
-// inspect sends a plain get until the cluster's upgrade is finalized.
 func (s *session) inspect(ctx context.Context, request get) (NameInfo, error) {
-	if Now() >= Instant(s.isOldUntil.Load()) {
-		answer, err := s.read(ctx, inspect{Get: request})
-		if !isTooNew(answer) {
-			found, err := expect[inspected](answer, err)
-			return found.info(), err
-		}
-		s.isOldUntil.Store(int64(Now().Add(oldClusterLasts)))
-	}
-	info, err := expect[NameInfo](s.read(ctx, request))
-	return info.withCordon(), err
+	found, err := expect[inspected](s.read(ctx, inspect{Get: request}))
+	return found.info(), err
 }
 
 func (found inspected) info() NameInfo {

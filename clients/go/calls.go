@@ -95,14 +95,6 @@ const (
 	deferredOverRate
 )
 
-// firstMembers are those of a cluster that has always had so many replicas.
-func firstMembers(replicas int) (m members) {
-	for replica := 0; replica < replicas; replica++ {
-		m.Voters = append(m.Voters, uint8(replica))
-	}
-	return m
-}
-
 // provesSaved is true if the leader and a majority voted alike, in its view, for a log with its slot.
 func (c certificate) provesSaved(m members) bool {
 	voters := map[uint8]bool{}
@@ -114,13 +106,4 @@ func (c certificate) provesSaved(m members) bool {
 		voters[v.Replica] = true
 	}
 	return len(voters) > len(m.Voters)/2 && voters[c.View.Leader]
-}
-
-// otherSize is the cluster's number of replicas if that is not ours, and otherwise zero. A
-// certificate shows it, since it has the votes of a bare majority.
-func (c certificate) otherSize(ours int) int {
-	if size := 2*len(c.Votes) - 1; size != ours && size >= 3 && size <= 7 && c.provesSaved(firstMembers(size)) {
-		return size
-	}
-	return 0
 }

@@ -10,7 +10,7 @@ func TestAQuietClientChecksInAfterAFarewellAndThenRegularly(t *testing.T) {
 	at := func(port uint16) endpoint { return endpoint{"\x0a\x00\x00\x01", port} }
 	var sentTo []uint16
 	known := knownFrontends{sequencers: []netip.AddrPort{at(1).address()}}
-	d := newDispatcher(3, newFrontendList(known, 0), func(to netip.AddrPort, _ []byte) { sentTo = append(sentTo, to.Port()) }, nil)
+	d := newDispatcher(newFrontendList(known, 0), func(to netip.AddrPort, _ []byte) { sentTo = append(sentTo, to.Port()) }, nil)
 	c := &connection{dispatcher: d}
 	c.now, d.origin = scenarioStart, scenarioStart
 	hear := func(from uint16, rest []byte) {

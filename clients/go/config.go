@@ -15,10 +15,11 @@ import (
 // Config describes a cluster, and how patient to be with it. LoadConfig, ConfigAt and
 // ConfigFromEnvironment each fill it in.
 type Config struct {
-	Sequencers []string      // Their client addresses, as host:port. A name may have several addresses.
-	Proxies    []string      // Theirs, if the cluster has any.
-	Replicas   int           // Only for servers of release 0.2, which do not tell it. Otherwise zero will do.
-	MaxWait    time.Duration // The cluster's limit on one wait in line.
+	Sequencers []string // Their client addresses, as host:port. A name may have several addresses.
+	Proxies    []string // Theirs, if the cluster has any.
+	// Deprecated: both are ignored, since the cluster tells its members and cuts a long wait short.
+	Replicas int
+	MaxWait  time.Duration
 	// When the file is replaced, the client moves to the new key and keeps its leases.
 	KeyFile string
 	// The zone that this client runs in, by default TIDELOCK_ZONE. It prefers that zone's frontends.
@@ -36,7 +37,7 @@ type Config struct {
 }
 
 func defaultConfig() Config {
-	return Config{MaxWait: 24 * time.Hour, RetryFor: 5 * time.Second, ResolveFor: 5 * time.Second}
+	return Config{RetryFor: 5 * time.Second, ResolveFor: 5 * time.Second}
 }
 
 // ConfigAt needs no file. It takes the host:port of any sequencer or proxy, or several with commas between,
@@ -75,23 +76,18 @@ func LoadConfig(file string) (Config, error) {
 	}
 	var cluster struct {
 		ClientKey           string `toml:"client_key"`
-		Replicas            any    // A list of tables, or their number.
 		Sequencers, Proxies []struct {
 			ClientAddress string `toml:"client_address"`
 		}
-		Limits struct {
-			MaxWait time.Duration `toml:"max_wait"`
-		}
 	}
 	config := defaultConfig()
-	cluster.Limits.MaxWait = config.MaxWait
 	if _, err := toml.DecodeFile(file, &cluster); err != nil {
 		return Config{}, fmt.Errorf("tidelock: cannot use the configuration %s: %w", file, err)
 	}
 	if cluster.ClientKey == "" {
 		return Config{}, fmt.Errorf("tidelock: the configuration %s lacks client_key", file)
 	}
-	config.Replicas, config.MaxWait, config.KeyFile = count(cluster.Replicas), cluster.Limits.MaxWait, cluster.ClientKey
+	config.KeyFile = cluster.ClientKey
 	if key, ok := os.LookupEnv("TIDELOCK_KEY"); ok {
 		config.KeyFile = key
 	} else if !filepath.IsAbs(config.KeyFile) {
@@ -123,31 +119,14 @@ func absolute(file, kind string) (string, error) {
 	return folder + string(filepath.Separator) + file, err
 }
 
-func count(value any) int {
-	switch value := value.(type) {
-	case int64:
-		return int(value)
-	case []any:
-		return len(value)
-	case []map[string]any:
-		return len(value)
-	}
-	return 0
-}
-
 // check validates the configuration and parses the frontends' addresses, the proxies' first. It
 // resolves no name.
 func (c Config) check() (frontends []hostPort, err error) {
-	if c.Replicas != 0 && (c.Replicas < 3 || c.Replicas > 7) {
-		return nil, fmt.Errorf("the configuration has %d replicas; "+
-			"set replicas to the cluster's number of them, from 3 to 7, or leave it out", c.Replicas)
-	}
 	if len(c.Proxies)+len(c.Sequencers) == 0 {
 		return nil, errors.New("the configuration needs the client_address of a proxy or a sequencer")
 	}
-	if c.MaxWait <= 0 || c.RetryFor <= 0 || c.ResolveFor <= 0 {
-		return nil, fmt.Errorf("MaxWait is %v, RetryFor %v and ResolveFor %v; all must be above zero",
-			c.MaxWait, c.RetryFor, c.ResolveFor)
+	if c.RetryFor <= 0 || c.ResolveFor <= 0 {
+		return nil, fmt.Errorf("RetryFor is %v and ResolveFor %v; both must be above zero", c.RetryFor, c.ResolveFor)
 	}
 	for _, text := range append(append([]string(nil), c.Proxies...), c.Sequencers...) {
 		address, err := parseHostPort(text)

@@ -64,7 +64,7 @@ func dial(config Config) (*connection, error) {
 	frontends := newFrontendList(knownFrontends{}, uint64(randomOpaque()))
 	frontends.zone = config.zone()
 	frontends.inherited = learnedBySiblings(config)
-	c.dispatcher = newDispatcher(config.Replicas, frontends, c.sendDatagram, c.onNotice)
+	c.dispatcher = newDispatcher(frontends, c.sendDatagram, c.onNotice)
 	c.dispatcher.isNewcomer = true
 	return c, nil
 }

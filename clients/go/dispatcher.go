@@ -21,7 +21,7 @@ const (
 // A dispatcher has no socket, goroutine or clock. After any other method its host calls advance, and
 // again at the time which advance returns.
 type dispatcher struct {
-	members  members // The last that a frontend sent, or else the configuration's.
+	members  members // The last that a frontend sent.
 	send     func(to netip.AddrPort, messages []byte)
 	onNotice func(notice)
 
@@ -29,9 +29,7 @@ type dispatcher struct {
 	provenSlot uint64 // Of the last certificate,
 	pieceSlot  uint64 // and of the last that came with a piece.
 
-	heardMembers  bool // Then the frontend is not of release 0.2.
-	sizeConfirmed bool
-	otherSize     int // The cluster's number of replicas, if it sends no members and ours are wrong.
+	serversAreTooOld bool // A frontend has sent a certificate and no members, as only release 0.2.0 does.
 
 	frontends          frontendList
 	calls              []*pendingCall // In the order of their ids. The first has not ended.
@@ -88,9 +86,9 @@ type refusal struct {
 	at     Instant
 }
 
-func newDispatcher(replicas int, frontends frontendList, send func(netip.AddrPort, []byte), onNotice func(notice)) *dispatcher {
+func newDispatcher(frontends frontendList, send func(netip.AddrPort, []byte), onNotice func(notice)) *dispatcher {
 	none := repeats{periodBegan: longAgo, echoThen: never}
-	return &dispatcher{members: firstMembers(replicas), send: send, onNotice: onNotice, frontends: frontends, origin: never,
+	return &dispatcher{send: send, onNotice: onNotice, frontends: frontends, origin: never,
 		latestEcho: longAgo, silentUntil: longAgo, repeats: [callLanes]repeats{none, none, none, none},
 		wait: 10 * time.Millisecond, roundTrips: [2]time.Duration{5 * time.Millisecond, 5 * time.Millisecond}}
 }
@@ -202,13 +200,14 @@ func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) 
 				d.frontends.setFallbacks(message)
 			}
 		case members:
-			d.members, d.heardMembers, d.sizeConfirmed, d.otherSize = message, true, true, 0
+			d.members = message
 		case deferral:
 			if echo != never {
 				d.onDeferral(message, echo, now)
 			}
 		case certificate:
-			proven, d.provenSlot = d.accepts(message), message.Slot
+			d.serversAreTooOld = len(d.members.Voters) == 0
+			proven, d.provenSlot = message.provesSaved(d.members), message.Slot
 		case pulled:
 			if d.onPulled != nil {
 				d.onPulled(message)
@@ -222,19 +221,6 @@ func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) 
 	if newest {
 		d.planCheckIn(unaskedRoute, now)
 	}
-}
-
-// With too few replicas in its configuration, a client would be served under some leaders only. It
-// takes no answer at all, so it never registers, and is sure that it has done nothing.
-func (d *dispatcher) accepts(c certificate) bool {
-	if !d.sizeConfirmed {
-		d.otherSize = c.otherSize(len(d.members.Voters))
-	}
-	if d.otherSize != 0 || !c.provesSaved(d.members) {
-		return false
-	}
-	d.sizeConfirmed = true
-	return true
 }
 
 // Rule 2. A replayed datagram has an old echo, so it cannot keep us at a dead frontend.

@@ -36,14 +36,6 @@ type seat struct {
 
 func (s *seat) isPlace() bool { return s.ttl == 0 }
 
-// Plain renewals leave a quarter of the group at a time, so that no burst is large.
-func (s *seat) phase() uint64 {
-	if s.group.all.available() {
-		return s.group.phase
-	}
-	return s.group.phase * uint64(2*(s.number/(seatsInGroup/4))+1)
-}
-
 func (s *seat) fallDueAt(due Instant) {
 	if g := s.group; g != nil {
 		s.due = due
@@ -195,7 +187,6 @@ func (g *group) sendDueAlone(all bool) (othersAreDue bool) {
 		case s == nil || s.due > g.session.now || s.named:
 		case all || s.alone:
 			g.sendAlone(s)
-			g.all.probeIfDue()
 		default:
 			othersAreDue = true
 		}
@@ -289,7 +280,6 @@ func (g *group) checked(r result) *keptAlive {
 }
 
 func (g *group) onAnswer(r result) {
-	g.all.noteAnswer(r)
 	g.all.noteDelay(g.session.now.Sub(g.sentAt))
 	answer, longest := g.checked(r), time.Duration(0)
 	if answer != nil {
@@ -330,6 +320,12 @@ func (g *group) onAnswer(r result) {
 		g.session.noteAnswer(g.who, g.sentAt, r, longest)
 	}
 	if answer == nil {
+		// Until they are due, the new ones would only draw one refusal after another.
+		for _, s := range g.seats {
+			if s != nil {
+				g.unfreshen(s)
+			}
+		}
 		g.sendDueAlone(!denied)
 	}
 	if longest > 0 && g.taken < seatsInGroup/2 {

@@ -24,10 +24,10 @@ func seats(numbers ...uint8) mask {
 	return maskOf(named)
 }
 
-// keepingAlive is answeringByHand for a cluster that has keep-alives.
+// keepingAlive is answeringByHand for a test that answers the keep-alives too.
 func keepingAlive(t *testing.T) *byHand {
 	c := answeringByHand(t)
-	c.session.do(func() { c.session.keepAlives.refusedAt = never })
+	c.hasGroups = true
 	return c
 }
 
@@ -182,40 +182,25 @@ func TestALeaseTakesTheLowestFreeSeatAndLeavesItWhenItEnds(t *testing.T) {
 		return inLoop(c.Client, func() []int { return []int{lease.upkeep.group.index, int(lease.upkeep.number)} })
 	}
 	equal(t, seatOf(leases[seatsInGroup]), []int{2, 0})
-	phases := map[uint64]int{}
-	for _, lease := range leases {
-		phases[inLoop(c.Client, lease.upkeep.phase)]++
-	}
-	equal(t, []int{len(phases), phases[leases[0].upkeep.group.phase]}, []int{5, 64}) // For plain renewals.
 	leases[7].Detach()
 	equal(t, [][]int{seatOf(c.hold(1)[0]), seatOf(c.hold(2)[0])}, [][]int{{0, 7}, {2, 1}})
 }
 
-func TestAClientTakesUpKeepAlivesWhenItsClusterIsFinalized(t *testing.T) {
+func TestALeaseWhoseKeepAliveIsRefusedRenewsAloneAndThenTriesAgain(t *testing.T) {
 	c := keepingAlive(t)
 	lease := c.hold(10)[0]
-	c.answer(c.fallDue(lease), failed{Reason: failedInvalid})
-	c.answer(c.next(), renewed{time.Hour})
-	plain := c.fallDue(lease)
+	c.answer(c.fallDue(lease), failed{Reason: failedFull})
+	plain := c.next()
 	equal[operation](t, plain.Operation, renew{Lease: lease.handle})
-	c.answer(plain, renewed{time.Hour})
-
-	c.session.do(func() { c.session.keepAlives.refusedAt -= Instant(keepAliveProbeInterval) })
-	probe, plain := c.fallDue(lease), c.next()
-	equal(t, []any{probe.urgent, probe.keepAlive.Beat, probe.keepAlive.Leases}, []any{false, uint64(2), seats()})
-	c.answer(probe, keptAlive{})
 	c.answer(plain, renewed{time.Hour})
 	equal(t, c.fallDue(lease).keepAlive.Joins, []join{{0, lease.handle}})
 }
 
-func TestNoKeepAliveGoesToAFrontendThatSendsNoMembers(t *testing.T) {
+func TestNewLeasesDoNotAskToJoinAgainAfterARefusal(t *testing.T) {
 	c := keepingAlive(t)
-	lease := c.hold(10)[0]
-	c.session.do(func() {
-		c.session.dispatcher.heardMembers = false
-		lease.upkeep.fallDueAt(c.session.now)
-	})
-	equal[operation](t, c.next().Operation, renew{Lease: lease.handle})
+	leases := c.hold(make([]Token, 3*maxJoins)...)
+	c.answer(c.next(), failed{Reason: failedFull})
+	equal(t, inLoop(c.Client, func() int { return leases[0].upkeep.group.fresh }), 0)
 }
 
 func TestAPlaceIsKeptAliveAndConfirmsOnlyWhenCalledOrNotKept(t *testing.T) {

@@ -13,7 +13,7 @@ type holderCopy map[string][]Holder
 
 // readHolders also gives the highest revision at which it read any piece.
 func readHolders(ctx context.Context, scan *rangeStream, pieces []piece) (holders holderCopy, newest Revision, err error) {
-	for holders = (holderCopy{}); err == nil; pieces, _, err = scan.next(ctx, watchInterval) {
+	for holders = (holderCopy{}); err == nil; pieces, err = scan.next(ctx, watchInterval) {
 		for _, info := range namesIn(pieces) {
 			for _, holder := range info.Holders {
 				holder.Value = strings.Clone(holder.Value)

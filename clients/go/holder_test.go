@@ -51,6 +51,8 @@ func TestALeasesRenewalPassesAFullQueueOfLaterDeadlines(t *testing.T) {
 	c.session.do(func() { c.session.window.taken += maxInFlight })
 	c.fillQueue(func(i int) *task { return newRenewal(Handle{Token: Token(8 + i)}, 0, longAgo, Now().Add(time.Hour)) })
 	c.newLease(Handle{Token: 7}, time.Hour, Now().Add(time.Hour/2), true)
+	c.hasGroups = true
+	c.answer(c.next(), failed{Reason: failedFull})
 	c.awaitQueues(maxQueued+1, 0)
 	c.session.do(func() { c.session.window.taken-- })
 	equal[operation](t, c.next().Operation, renew{Lease: Handle{Token: 7}})

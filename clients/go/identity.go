@@ -142,12 +142,6 @@ func handleUsedBy(op operation) (Handle, bool) {
 	return Handle{}, false
 }
 
-// isShortOfNumbers says whether urgent writes are running far ahead of an old one. If they used up the
-// write numbers, the whole batch would become urgent, and stand ahead of the next renewal.
-func (s *session) isShortOfNumbers() bool {
-	return s.identity != nil && s.identity.last-s.identity.acknowledged >= uint64(maxInFlight*5/8+s.window.widening)
-}
-
 func (s *session) resumeRefused() {
 	if s.inStage[stageRefused] == 0 {
 		return

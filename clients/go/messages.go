@@ -243,7 +243,7 @@ const (
 const needsFinalize = "this request is not supported until the cluster's servers are upgraded and an operator runs " +
 	"`tidelock upgrade finalize`"
 
-// A server of release 0.2 takes a new request for a malformed one.
+// A server of an earlier release takes a new request for a malformed one.
 func isTooNew(r result) bool {
 	f, ok := r.(failed)
 	return ok && f.Reason == failedInvalid && (f.Message == needsFinalize || f.Message == "the request is malformed")

@@ -209,19 +209,17 @@ func (m *Mirror) run() {
 // passed the revision of the last piece, the copy is exact.
 func (m *Mirror) load() (*rangeStream, error) {
 	scan := m.client.newStream(readRange{Subject: subjectHolders, Prefix: m.prefix})
-	scan.needsVersion2 = true
-	first, _, err := scan.read(m.open, watchInterval)
+	first, err := scan.read(m.open, watchInterval)
 	if err != nil {
 		return nil, err
 	}
 	changes := m.client.newStream(readRange{Prefix: m.prefix, After: positionOf(first[0].Newest)})
-	changes.needsVersion2 = true
 	scanning, endScan := context.WithCancel(m.open)
 	gathered := make(chan []piece)
 	go func() {
 		var all []piece
 		for scanning.Err() == nil {
-			pieces, _, err := changes.next(scanning, watchInterval)
+			pieces, err := changes.next(scanning, watchInterval)
 			if all = append(all, pieces...); err != nil {
 				break // If that lasts, it is met again.
 			}
@@ -233,7 +231,7 @@ func (m *Mirror) load() (*rangeStream, error) {
 	eachChange(<-gathered, holders.apply)
 	for err == nil && revisionAt(changes.wanted.After) < exactFrom {
 		var pieces []piece
-		pieces, _, err = changes.read(m.open, watchInterval)
+		pieces, err = changes.read(m.open, watchInterval)
 		eachChange(pieces, holders.apply)
 	}
 	if err == nil {
@@ -255,7 +253,7 @@ func (m *Mirror) follow(changes *rangeStream) {
 			m.hurry = hurry
 		}
 		m.mu.Unlock()
-		pieces, _, err := step(waiting, watchInterval)
+		pieces, err := step(waiting, watchInterval)
 		wasHurried := waiting.Err() != nil
 		hurry()
 		switch {

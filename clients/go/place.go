@@ -10,28 +10,23 @@ const (
 	// A waiter's turn is short. Notices get lost, and a new sequencer cannot send any to a
 	// connection that it has not heard from.
 	pollInterval = 200 * time.Millisecond
-	// While the polls leave none of a rate to the client's reads.
+	// While the client is over a rate.
 	slowPollInterval = time.Second
 	// About the quickest that a line moves. Those far back poll less, or a long line would be a flood.
 	timePerWaiter = 2 * time.Millisecond
-	// So many polls may be out, and as many confirms that a notice prompted. So however many waiters
-	// there are, they leave room for renewals and for ordinary requests.
-	maxConfirms              = 32
-	maxTurnsBesideKeepAlives = 128 // Which need no such room.
-	// Over a rate, a due renewal waits for each urgent poll that is out.
-	maxUrgentPollsOverRate = 4
+	// So many polls may be out, and so many confirms of turns. So however many waiters there are, they
+	// leave room for renewals and for ordinary requests.
+	maxPolls = 32
+	maxTurns = 128
 )
 
 // A lane is a semaphore for the confirms that are out. A poll is a confirm that shows a waiter to be
-// alive. Only a cluster without keep-alives needs polls regularly, and there they compete with renewals.
+// alive. Only a place that no keep-alive keeps needs one, as when its principal has no room for groups.
 type lane chan struct{}
 
-type lanes struct{ polls, pollsOverRate, turns, turnsBesideKeepAlives lane }
+type lanes struct{ polls, turns lane }
 
-func newLanes() lanes {
-	return lanes{make(lane, maxConfirms), make(lane, maxUrgentPollsOverRate),
-		make(lane, maxConfirms), make(lane, maxTurnsBesideKeepAlives)}
-}
+func newLanes() lanes { return lanes{make(lane, maxPolls), make(lane, maxTurns)} }
 
 // A place is a waiter's seat in a group. Its signals wake the waiter's goroutine.
 type place struct {
@@ -77,18 +72,17 @@ func (w *waiter) standInLine(ctx context.Context, name string, queued placeInLin
 			s.giveBackTurn(name, unknown)
 		}
 	})
-	for slowPollAt := longAgo; ; {
+	for {
 		pause := most(pollInterval, time.Duration(queued.ahead)*timePerWaiter)
 		s.do(func() { p.rejoin(s.now.Add(pause)) })
-		entered := w.client.enterLane(ctx, p, pause, slowPollAt)
+		entered := w.client.enterLane(ctx, p)
 		if entered == nil {
 			break
 		}
 		t := newWrite(confirm{queued.Handle})
 		s.do(func() {
 			// Urgent calls have the first claim on a rate, so the polls of many waiters would use all of it.
-			t.urgent = entered != w.client.lanes.polls || !s.isOverRate() || len(s.waiters) <= maxConfirms
-			slowPollAt = s.now.Add(slowPollInterval)
+			t.urgent = entered != w.client.lanes.polls || !s.isOverRate() || len(s.waiters) <= maxPolls
 			if p.wasKept {
 				p.wasKept, w.patience = false, keyPatience{}
 			}
@@ -123,30 +117,13 @@ func (c *Client) outwaitOwnPlace(ctx context.Context, name string) {
 
 // enterLane waits until a waiter may confirm: when it must poll or at its turn, and when there is room.
 // It gives the lane that it has entered, or nil if the wait is over.
-func (c *Client) enterLane(ctx context.Context, p *place, pause time.Duration, slowPollAt Instant) (chosen lane) {
-	s := c.session
+func (c *Client) enterLane(ctx context.Context, p *place) (chosen lane) {
 	for poll, turn := p.poll, p.turn; ctx.Err() == nil && c.open.Err() == nil; {
 		select {
 		case <-poll:
-			s.do(func() {
-				switch {
-				case !s.isOverRate() || len(s.waiters) > maxConfirms:
-					chosen = c.lanes.polls
-				case s.isShortOfNumbers():
-					p.rejoin(s.now.Add(pause))
-				case s.now < slowPollAt && s.window.hasStarvedReads(s.now):
-					p.rejoin(slowPollAt)
-				default:
-					chosen = c.lanes.pollsOverRate
-				}
-			})
+			chosen = c.lanes.polls
 		case <-turn:
 			chosen, poll, turn = c.lanes.turns, nil, nil
-			s.do(func() {
-				if s.keepAlives.available() {
-					chosen = c.lanes.turnsBesideKeepAlives
-				}
-			})
 		case chosen <- struct{}{}:
 			return chosen
 		case <-ctx.Done():

@@ -183,7 +183,7 @@ func TestDatagramVectors(t *testing.T) {
 
 func TestAnAnswerCountsOnlyAfterAProof(t *testing.T) {
 	answered := func(before string) (answered bool) {
-		d := &dispatcher{members: firstMembers(3), lastCall: 8}
+		d := &dispatcher{members: members{[]uint8{0, 1, 2}}, lastCall: 8}
 		d.call(nil, false, func(result) { answered = true })
 		d.receive(unhex(before+vectors("to_client")["answer"]), netip.AddrPort{}, Now())
 		return answered
@@ -204,13 +204,11 @@ func TestAnAnswerCountsOnlyAfterAProof(t *testing.T) {
 	}
 }
 
-func TestAWrongNumberOfReplicasIsExplainedIfTheServersSendNoMembers(t *testing.T) {
-	for _, replicas := range []int{0, 5, 7} {
-		d := &dispatcher{members: firstMembers(replicas), lastCall: 8}
-		d.call(nil, false, func(result) { t.Error("answered with", replicas) })
-		d.receive(unhex(vectors("proof")["majority"]+vectors("to_client")["answer"]), netip.AddrPort{}, Now())
-		equal(t, strings.Contains((&connection{dispatcher: d}).rejection(), "set replicas = 3"), true)
-	}
+func TestServersThatSendNoMembersAreNotBelievedAndAreNamedAsTooOld(t *testing.T) {
+	d := &dispatcher{lastCall: 8}
+	d.call(nil, false, func(result) { t.Error("answered") })
+	d.receive(unhex(vectors("proof")["majority"]+vectors("to_client")["answer"]), netip.AddrPort{}, Now())
+	equal(t, strings.Contains((&connection{dispatcher: d}).rejection(), "release 0.2.0"), true)
 }
 
 func TestBeliefAndHandleVectors(t *testing.T) {

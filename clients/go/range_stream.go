@@ -85,9 +85,8 @@ func (m *mailbox) await(until Instant, cancelled, closed <-chan struct{}) bool {
 // A rangeStream reads a range piece by piece, on its caller's goroutine. It pulls only while its caller
 // waits, so a slow caller fills no queue.
 type rangeStream struct {
-	client        *Client
-	wanted        readRange // What its caller has yet to be given.
-	needsVersion2 bool
+	client *Client
+	wanted readRange // What its caller has yet to be given.
 	mailbox
 	puller        puller
 	flows         bool // Otherwise it needs an ordinary read, which finds a frontend or says what is wrong.
@@ -102,16 +101,16 @@ func (c *Client) newStream(wanted readRange) *rangeStream {
 	return &rangeStream{client: c, wanted: wanted, mailbox: mailbox{session: c.session}, readAt: longAgo}
 }
 
-// next waits until the stream has moved on, perhaps with no record. It gives pieces, or the changes of a
-// cluster whose upgrade is not finalized. While no stream is to be had, it reads once in each interval.
-func (s *rangeStream) next(ctx context.Context, interval time.Duration) (pieces []piece, old []Change, err error) {
+// next waits until the stream has moved on, perhaps with no record. While no stream is to be had, it
+// reads once in each interval.
+func (s *rangeStream) next(ctx context.Context, interval time.Duration) (pieces []piece, err error) {
 	s.open()
 	defer s.closeAfter(idleStreamLasts)
 	for wakeAt := Now(); s.await(wakeAt, ctx.Done(), s.client.open.Done()); {
 		pieces = s.takeIn()
 		wakeAt = s.advance()
 		if len(pieces) > 0 {
-			return pieces, nil, nil
+			return pieces, nil
 		}
 		if s.flows && s.puller.silences < silencesBeforeARead {
 			continue
@@ -126,9 +125,9 @@ func (s *rangeStream) next(ctx context.Context, interval time.Duration) (pieces 
 		wakeAt = least(wakeAt, s.readAt)
 	}
 	if s.client.open.Err() != nil {
-		return nil, nil, &Error{Code: ErrNotExecuted, Message: "nothing was done: the client is closed"}
+		return nil, &Error{Code: ErrNotExecuted, Message: "nothing was done: the client is closed"}
 	}
-	return nil, nil, &Error{Code: ErrNotExecuted, Message: "nothing changed before the wait was over", cause: ctx.Err()}
+	return nil, &Error{Code: ErrNotExecuted, Message: "nothing changed before the wait was over", cause: ctx.Err()}
 }
 
 func (s *rangeStream) advance() Instant {
@@ -164,26 +163,15 @@ func (s *rangeStream) takeIn() (pieces []piece) {
 }
 
 // read is like next, but makes one ordinary read.
-func (s *rangeStream) read(ctx context.Context, interval time.Duration) ([]piece, []Change, error) {
+func (s *rangeStream) read(ctx context.Context, interval time.Duration) ([]piece, error) {
 	began := Now()
-	answer, err := s.session.readRange(ctx, s.wanted, s.needsVersion2)
+	got, err := expect[piece](s.session.read(ctx, s.wanted))
 	s.wanted.Until, s.wasHeard = "", false
-	rest := func(more bool) {
-		if s.readAt = Now(); !more {
-			s.readAt = s.readAt.Add(most(interval, s.pause))
-		}
+	if s.readAt = Now(); !got.More {
+		s.readAt = s.readAt.Add(most(interval, s.pause))
 	}
-	if old, ok := answer.(changes); ok {
-		rest(old.More)
-		s.wanted.After = positionOf(old.Through)
-		if s.floor != 0 { // A pull from the earlier position would bring the same changes again.
-			s.puller.startAfter(s.wanted.After)
-		}
-		return nil, old.Changes, nil
-	}
-	got, err := expect[piece](answer, err)
-	if rest(got.More); err != nil {
-		return nil, nil, err
+	if err != nil {
+		return nil, err
 	}
 	if s.floor == 0 {
 		s.puller.roundTrip = least(Now().Sub(began), longestRoundTrip)
@@ -191,7 +179,7 @@ func (s *rangeStream) read(ctx context.Context, interval time.Duration) ([]piece
 	s.wanted.After, s.flows, s.floor, s.floorRevision = got.Through, true, s.open(), got.Newest
 	s.closeAfter(idleStreamLasts)
 	s.puller.startAfter(got.Through)
-	return []piece{got}, nil, nil
+	return []piece{got}, nil
 }
 
 // pullPage reads a page anew, after an ordinary read has given its first piece. The page ends at the

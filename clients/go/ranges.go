@@ -1,7 +1,6 @@
 package tidelock
 
 import (
-	"context"
 	"encoding/binary"
 	"math"
 	"time"
@@ -40,8 +39,7 @@ const (
 	subjectNames
 	subjectHolders
 
-	afterAllNames   = "\xff"
-	oldClusterLasts = 5 * time.Second
+	afterAllNames = "\xff"
 )
 
 func (in *reader) pulled() pulled {
@@ -60,28 +58,6 @@ func revisionAt(position string) Revision {
 	var bytes [8]byte
 	copy(bytes[:], position)
 	return Revision(binary.BigEndian.Uint64(bytes[:]))
-}
-
-// readRange gives a piece, or a failure. Before the cluster's upgrade is finalized it gives the result
-// of a watch or a list, if that will do.
-func (s *session) readRange(ctx context.Context, r readRange, needsVersion2 bool) (result, error) {
-	if Now() >= Instant(s.isOldUntil.Load()) || needsVersion2 {
-		answer, err := s.read(ctx, r)
-		if !isTooNew(answer) {
-			return answer, err
-		}
-		s.isOldUntil.Store(int64(Now().Add(oldClusterLasts)))
-	}
-	switch after := revisionAt(r.After); {
-	case needsVersion2:
-		return failed{failedInvalid, needsFinalize}, nil
-	case r.Subject == subjectNames:
-		return s.read(ctx, list{r.Prefix, r.After})
-	case r.After == "":
-		return s.read(ctx, watch{Prefix: r.Prefix})
-	default:
-		return s.read(ctx, watch{r.Prefix, &after})
-	}
 }
 
 // A textReader is a reader whose strings share the memory of its input, since a list has very many.
@@ -131,7 +107,7 @@ func countRecords(pieces []piece) (count int) {
 	return count
 }
 
-// A changeRecord also has what a mirror needs. One from cluster version 1 has only the Change.
+// A changeRecord also has what a mirror needs.
 type changeRecord struct {
 	Change
 	limit     uint16

@@ -2,7 +2,6 @@ package tidelock
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 
@@ -61,9 +60,8 @@ func (c *connection) receive(socket *net.UDPConn, from netip.AddrPort, datagram 
 
 // rejection says why this client cannot be served, or is empty.
 func (c *connection) rejection() string {
-	if size := c.dispatcher.otherSize; size != 0 {
-		return fmt.Sprintf("the cluster's servers are too old to tell a client their number; upgrade them, "+
-			"or set replicas = %d in the client's configuration file", size)
+	if c.dispatcher.serversAreTooOld {
+		return "the cluster's servers run release 0.2.0, which this client cannot use; upgrade them"
 	}
 	if c.channel.Connected() {
 		return ""

@@ -55,7 +55,7 @@ func (p *player) play(words []string) {
 	switch words[1] {
 	case "open":
 		known := knownFrontends{args.frontends("proxies"), args.frontends("sequencers")}
-		p.dispatcher = newDispatcher(3, newFrontendList(known, args.number("random")), p.send, nil)
+		p.dispatcher = newDispatcher(newFrontendList(known, args.number("random")), p.send, nil)
 	case "call":
 		for left := args.number("count"); left > 0; left-- {
 			var id uint64
@@ -145,6 +145,7 @@ func (a arguments) datagram() (datagram []byte) {
 		add(deferral{id, deferralReason(a.number("reason")), a.time("delay")})
 	}
 	for _, id := range a.numbers("answer") {
+		add(members{[]uint8{0, 1, 2}})
 		add(certificate{Votes: []vote{{Replica: 0}, {Replica: 1}}})
 		add(answer{id, string(encode[result](released{}))})
 	}

@@ -31,16 +31,14 @@ type session struct {
 
 	mailboxes  map[uint64]*mailbox // Of streams, by their ids.
 	lastStream uint64
-	isOldUntil atomic.Int64 // An Instant. Until then, the cluster is taken to have no readRange.
 }
 
 func newSession(c *connection) *session {
 	s := &session{connection: c, renewals: map[renew]*task{}, givingUp: map[Token]int{}, leaving: map[string]int{}}
 	s.spending = map[Handle]int{}
-	s.keepAlives = keepAlives{session: s, refusedAt: never}
+	s.keepAlives = keepAlives{session: s}
 	s.window.flowsUntil, s.window.pausedUntil = longAgo, longAgo
 	s.mailboxes, c.dispatcher.onPulled = map[uint64]*mailbox{}, s.onPulled
-	s.isOldUntil.Store(int64(longAgo))
 	c.advance = s.advance
 	c.open()
 	return s
@@ -166,14 +164,13 @@ func (s *session) letOut() {
 			if s.now >= w.flowsUntil && w.taken <= maxBatch { // A stream's writes may still be out, as urgent ones.
 				w.widening = 0
 			}
-			w.letOutBatch(s.now, s.isOverRate(), s.start)
+			w.letOutBatch(s.isOverRate(), s.start)
 		}
 		w.letOutStream(s.now, s.start)
 	}
 }
 
-// notePace begins, widens or ends the stream. Without keep-alives, renewals would have to share their
-// numbers and room with it.
+// notePace begins, widens or ends the stream.
 func (s *session) notePace(answered *task) {
 	w, refused := &s.window, s.dispatcher.lastRefusal
 	switch {
@@ -182,9 +179,6 @@ func (s *session) notePace(answered *task) {
 		w.flowsUntil = longAgo
 	default:
 		w.flowsUntil = answered.leftAt.Add(prompt + s.dispatcher.margin())
-		if s.now < w.flowsUntil && !s.keepAlives.confirmVersion2(w.ordinary.Len() > 0) {
-			w.flowsUntil = longAgo
-		}
 		if s.now < w.flowsUntil && w.ordinary.Len() > 0 && w.taken+w.ordinary.Len() > maxBatch+w.widening {
 			w.widening = least(w.widening+1, mostWidening)
 		}

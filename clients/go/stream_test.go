@@ -10,11 +10,11 @@ import (
 // A streamer is a session with a backlog of writes. It has no socket, and its clock stands still.
 type streamer struct{ *session }
 
-func newStreamer(version2 bool) streamer {
+func newStreamer() streamer {
 	c := &connection{config: Config{RetryFor: time.Hour}, rejectedAt: never, keyChangedAt: longAgo}
-	c.dispatcher = newDispatcher(3, frontendList{}, func(netip.AddrPort, []byte) {}, nil)
+	c.dispatcher = newDispatcher(frontendList{}, func(netip.AddrPort, []byte) {}, nil)
 	s := &session{connection: c, givingUp: map[Token]int{}}
-	s.keepAlives = keepAlives{session: s, refusedAt: never, accepted: version2}
+	s.keepAlives = keepAlives{session: s}
 	s.identity = &identity{registered: registered{1, time.Hour}, done: map[uint64]bool{}}
 	for i := 0; i < 12_000; i++ {
 		s.submit(newWrite(release{}))
@@ -33,9 +33,8 @@ func (s streamer) answer(count int, r result) int {
 	return s.inStage[stageSent]
 }
 
-func TestAStreamWidensItsWindowOnlyAtVersion2(t *testing.T) {
-	equal(t, newStreamer(true).answer(3000, released{}), 1920)
-	equal(t, newStreamer(false).answer(24*maxBatch, released{}), maxBatch)
+func TestAStreamWidensItsWindow(t *testing.T) {
+	equal(t, newStreamer().answer(3000, released{}), 1920)
 }
 
 func TestAStreamFallsBackToBatchesAndLeavesNumbersForARenewal(t *testing.T) {
@@ -43,7 +42,7 @@ func TestAStreamFallsBackToBatchesAndLeavesNumbersForARenewal(t *testing.T) {
 		func(s streamer) { s.now = s.now.Add(2 * prompt) },
 		func(s streamer) { s.dispatcher.lastRefusal = &refusal{deferredOverRate, s.now} },
 	} {
-		s := newStreamer(true)
+		s := newStreamer()
 		s.answer(3000, released{})
 		end(s)
 		equal(t, s.answer(1, released{}), 1919)
@@ -55,14 +54,14 @@ func TestAStreamFallsBackToBatchesAndLeavesNumbersForARenewal(t *testing.T) {
 }
 
 func TestWritesThatWereTooFarAheadForTheReserveGoAgainABatchAtATime(t *testing.T) {
-	s := newStreamer(true)
+	s := newStreamer()
 	s.answer(3000, released{})
 	equal(t, s.answer(1920, failed{Reason: failedTooManyInFlight}), maxBatch)
 	equal(t, s.answer(100, released{}), maxBatch)
 }
 
 func TestAStreamEndsEachWriteOnceThoughAnswersAreShuffledAndRoomComesAndGoes(t *testing.T) {
-	s, random := newStreamer(true), rand.New(rand.NewSource(1))
+	s, random := newStreamer(), rand.New(rand.NewSource(1))
 	s.answer(3000, released{})
 	ran, refusals := map[uint64]bool{}, 0
 	for round := 0; s.unfinished.Load() > 0; round++ {
@@ -94,7 +93,7 @@ func TestAStreamEndsEachWriteOnceThoughAnswersAreShuffledAndRoomComesAndGoes(t *
 }
 
 func TestAStreamWithNoRoomForLongResultsSoonGivesItsNumbersBack(t *testing.T) {
-	s := newStreamer(true)
+	s := newStreamer()
 	s.answer(11_000, released{})
 	runs := map[*task]int{}
 	for len(runs) < 3000 {
@@ -125,7 +124,7 @@ func TestAStreamWithNoRoomForLongResultsSoonGivesItsNumbersBack(t *testing.T) {
 }
 
 func TestAStreamThatWasMadeUrgentStillLeavesNumbersForARenewal(t *testing.T) {
-	s := newStreamer(true)
+	s := newStreamer()
 	s.answer(3000, released{})
 	s.now = s.now.Add(2 * prompt)
 	s.promoteBatch()
@@ -137,7 +136,7 @@ func TestAStreamThatWasMadeUrgentStillLeavesNumbersForARenewal(t *testing.T) {
 }
 
 func TestAClientThatIdlesAfterAStreamAcknowledgesItsResults(t *testing.T) {
-	s := newStreamer(true)
+	s := newStreamer()
 	equal(t, s.answer(12_000, released{}), 0)
 	equal(t, s.keepIdentity() != never, true)
 	s.now = s.now.Add(time.Minute)

@@ -29,7 +29,7 @@ func (u *upkeep) plan() {
 			delete(holders, u.handle.Token)
 		}
 	} else if u.group != nil && u.plain == nil {
-		u.fallDueAt(most(renewalTime(u.phase(), u.lease.SafeUntil(), u.ttl), u.notBefore))
+		u.fallDueAt(most(renewalTime(u.group.phase, u.lease.SafeUntil(), u.ttl), u.notBefore))
 	}
 }
 

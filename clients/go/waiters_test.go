@@ -13,7 +13,7 @@ func (c *byHand) waitForMany(count int) (polls []sentWrite) {
 		name := fmt.Sprint(i)
 		later(func() (*Lease, error) { return c.Acquire(ctx, name, long) })
 	}
-	for places := 0; places < count || len(polls) < maxConfirms; {
+	for places := 0; places < count || len(polls) < maxPolls; {
 		if sent := c.next(); sent.urgent {
 			polls = append(polls, sent)
 		} else {
@@ -32,8 +32,8 @@ func (c *byHand) waitForMany(count int) (polls []sentWrite) {
 
 func TestManyWaitsLeaveRoomForARenewalAnOrdinaryCallAndATurn(t *testing.T) {
 	c := answeringByHand(t)
-	polls := c.waitForMany(maxConfirms + 8)
-	equal(t, len(polls), maxConfirms)
+	polls := c.waitForMany(maxPolls + 8)
+	equal(t, len(polls), maxPolls)
 	c.awaitQueues(0, 0)
 	c.renewDetached(1)
 	equal(t, c.next().Operation, operation(renew{Lease: Handle{Token: 1}}))
@@ -52,7 +52,7 @@ func TestManyWaitsLeaveRoomForARenewalAnOrdinaryCallAndATurn(t *testing.T) {
 
 func TestThePollsOfManyWaitsAreOrdinaryOnlyOverTheRate(t *testing.T) {
 	c := answeringByHand(t)
-	polls := c.waitForMany(maxConfirms + 2)
+	polls := c.waitForMany(maxPolls + 2)
 	c.answer(polls[0], queued{Place: 1})
 	equal(t, c.next().urgent, true)
 
@@ -61,58 +61,6 @@ func TestThePollsOfManyWaitsAreOrdinaryOnlyOverTheRate(t *testing.T) {
 	c.session.mu.Unlock()
 	c.answer(polls[1], queued{Place: 1})
 	equal(t, c.next().urgent, false)
-}
-
-func TestOverTheRateARenewalIsBehindOnlyAFewPolls(t *testing.T) {
-	c := answeringByHand(t)
-	polls := c.waitForMany(maxConfirms)
-	c.session.mu.Lock()
-	c.session.dispatcher.lastRefusal = &refusal{reason: deferredOverRate, at: Now().Add(time.Hour)}
-	c.session.mu.Unlock()
-	for _, poll := range polls {
-		c.answer(poll, queued{Place: poll.Operation.(confirm).Place.Token})
-	}
-	for i := 0; i < maxUrgentPollsOverRate; i++ {
-		equal(t, c.next().urgent, true)
-	}
-	time.Sleep(2 * pollInterval) // Any poll beyond the limit would show by now.
-	c.renewDetached(1)
-	equal(t, c.next().Operation, operation(renew{Lease: Handle{Token: 1}}))
-}
-
-func TestOverTheRatePollsLeaveTheLastWriteNumbersToRenewals(t *testing.T) {
-	c := answeringByHand(t)
-	later(func() (*Lease, error) { return c.Acquire(ctx, "a", long) })
-	joining := c.next()
-	c.session.mu.Lock()
-	c.session.dispatcher.lastRefusal = &refusal{reason: deferredOverRate, at: Now().Add(time.Hour)}
-	c.session.identity.last += 200 // As if they were taken behind a write that is still out.
-	c.session.mu.Unlock()
-	c.answer(joining, queued{Place: 5})
-	time.Sleep(2 * pollInterval) // A poll would show by now.
-	c.renewDetached(1)
-	equal(t, c.next().Operation, operation(renew{Lease: Handle{Token: 1}}))
-}
-
-func TestOverTheRatePollsSlowDownForAStarvedRead(t *testing.T) {
-	c := answeringByHand(t)
-	later(func() (*Lease, error) { return c.Acquire(ctx, "a", long) })
-	joining := c.next()
-	c.session.mu.Lock()
-	c.session.dispatcher.lastRefusal = &refusal{reason: deferredOverRate, at: Now().Add(time.Hour)}
-	c.session.mu.Unlock()
-	later(func() (NameInfo, error) { return c.Get(ctx, "b") })
-	c.awaitQueues(0, 1)
-	began := Now()
-	c.answer(joining, queued{Place: 5})
-	poll, other := c.next(), c.next()
-	if other.urgent {
-		poll = other
-	}
-	time.Sleep(starvedAfter)
-	c.answer(poll, queued{Place: 5})
-	equal(t, c.next().urgent, true)
-	equal(t, Now().Sub(began) > slowPollInterval, true)
 }
 
 // The waiter's confirm is answered only after both of its timeouts and the TTL, and its renewal at once.

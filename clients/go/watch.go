@@ -2,7 +2,6 @@ package tidelock
 
 import (
 	"context"
-	"errors"
 	"time"
 )
 
@@ -13,7 +12,7 @@ const watchInterval = 100 * time.Millisecond
 type Watch struct {
 	// How far it has got. Pass it to WatchAfter to resume, in this process or another.
 	Revision Revision
-	// Changes are pushed. Where they cannot be, as before `upgrade finalize`, it asks this often.
+	// Changes are pushed. Where they cannot be, as during a failover, it asks this often.
 	Interval time.Duration
 
 	stream *rangeStream
@@ -22,7 +21,7 @@ type Watch struct {
 // Watch follows the changes from now on. To keep a copy of some names, use Mirror.
 func (c *Client) Watch(ctx context.Context, prefix string) (*Watch, error) {
 	stream := c.newStream(readRange{Prefix: prefix})
-	if _, _, err := stream.read(ctx, 0); err != nil {
+	if _, err := stream.read(ctx, 0); err != nil {
 		return nil, err
 	}
 	return &Watch{Revision: revisionAt(stream.wanted.After), Interval: watchInterval, stream: stream}, nil
@@ -40,7 +39,8 @@ func (w *Watch) Next(ctx context.Context) ([]Change, error) {
 		w.stream = w.stream.client.newStream(readRange{Prefix: w.stream.wanted.Prefix, After: after})
 	}
 	for {
-		pieces, news, err := w.stream.next(ctx, w.Interval)
+		var news []Change
+		pieces, err := w.stream.next(ctx, w.Interval)
 		eachChange(pieces, func(record changeRecord) { news = append(news, record.Change) })
 		if w.Revision = revisionAt(w.stream.wanted.After); err != nil || len(news) > 0 {
 			for i, change := range news {
@@ -55,17 +55,7 @@ func (w *Watch) Next(ctx context.Context) ([]Change, error) {
 // is empty there are more pages, even if this one has no names: pass it as after.
 func (c *Client) List(ctx context.Context, prefix, after string) (names []NameInfo, next string, err error) {
 	began, wanted := Now(), readRange{Subject: subjectNames, Prefix: prefix, After: after}
-	answer, err := c.session.readRange(ctx, wanted, false)
-	if old, ok := answer.(page); ok {
-		if old.After != nil {
-			next = *old.After
-		}
-		for i, info := range old.Names {
-			old.Names[i] = info.withCordon()
-		}
-		return old.Names, next, nil
-	}
-	first, err := expect[piece](answer, err)
+	first, err := expect[piece](c.session.read(ctx, wanted))
 	if err != nil {
 		return nil, "", err
 	}
@@ -87,27 +77,14 @@ func (c *Client) List(ctx context.Context, prefix, after string) (names []NameIn
 // of the call.
 func (c *Client) Scan(ctx context.Context, prefix string, visit func(NameInfo) bool) error {
 	stream := c.newStream(readRange{Subject: subjectNames, Prefix: prefix})
-	stream.needsVersion2 = true
 	for after := ""; after != afterAllNames; {
-		pieces, _, err := stream.next(ctx, watchInterval)
-		if errors.Is(err, ErrInvalid) && after == "" {
-			return c.scanByPages(ctx, prefix, visit)
-		} else if err != nil || !visitAll(namesIn(pieces), visit) {
+		pieces, err := stream.next(ctx, watchInterval)
+		if err != nil || !visitAll(namesIn(pieces), visit) {
 			return err
 		}
 		after = stream.wanted.After
 	}
 	return nil
-}
-
-// scanByPages is for a cluster whose upgrade is not finalized.
-func (c *Client) scanByPages(ctx context.Context, prefix string, visit func(NameInfo) bool) error {
-	for after := ""; ; {
-		names, next, err := c.List(ctx, prefix, after)
-		if after = next; err != nil || !visitAll(names, visit) || after == "" {
-			return err
-		}
-	}
 }
 
 func visitAll(names []NameInfo, visit func(NameInfo) bool) bool {

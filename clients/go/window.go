@@ -15,7 +15,7 @@ const (
 	leastBudget = 2 * maxBatch
 	mostBudget  = 4 * leastBudget
 
-	mostWidening      = 7 * maxInFlight        // From cluster version 2 on.
+	mostWidening      = 7 * maxInFlight
 	leastInAStream    = 32                     // Requests that are out or waiting, for a client to be busy.
 	mostWorkInAStream = mostBudget / maxBatch  // A costlier request waits for a batch.
 	prompt            = 100 * time.Millisecond // On top of the connection's margin.
@@ -27,17 +27,16 @@ const (
 // A window lets out one batch of an identity's ordinary requests at a time, so the slower the service
 // is, the less its clients send. Urgent requests leave at once. See rules 8 to 11 in docs/protocol.md.
 type window struct {
-	urgent      urgentQueue // These two have the tasks that wait.
-	ordinary    linked.List
-	stale       linked.List // The ordinary tasks that wait for spare capacity, oldest first.
-	hurried     linked.List // The urgent tasks that are out.
-	batch       linked.List // The ordinary tasks that are out.
-	taken       int         // Places.
-	inBatch     int         // Counts promoted tasks too, or an outage would draw the whole backlog out.
-	work        int64       // Of the latest batch, unless that has ended with none waiting.
-	batchLeftAt Instant
-	stepAt      Instant // These two are for stale tasks.
-	restsUntil  Instant
+	urgent     urgentQueue // These two have the tasks that wait.
+	ordinary   linked.List
+	stale      linked.List // The ordinary tasks that wait for spare capacity, oldest first.
+	hurried    linked.List // The urgent tasks that are out.
+	batch      linked.List // The ordinary tasks that are out.
+	taken      int         // Places.
+	inBatch    int         // Counts promoted tasks too, or an outage would draw the whole backlog out.
+	work       int64       // Of the latest batch, unless that has ended with none waiting.
+	stepAt     Instant     // These two are for stale tasks.
+	restsUntil Instant
 
 	// Rule 9's exception. A busy client that is answered promptly sends through a sliding window, which
 	// doubles in each round trip in which requests wait for it. Delay, silence or a refusal ends that stream.
@@ -131,14 +130,14 @@ func (w *window) makeUrgent(t *task) {
 
 func (w *window) letOutUrgent() *task { return w.letOut(w.urgent.takeFirst(), &w.hurried) }
 
-func (w *window) letOutBatch(now Instant, overRate bool, start func(*task)) {
+func (w *window) letOutBatch(overRate bool, start func(*task)) {
 	budget := int64(leastBudget)
 	if 2*w.work > budget && !overRate {
 		budget = least(2*w.work, mostBudget)
 	}
 	for w.work = 0; w.ordinary.Len() > 0 && w.taken < maxBatch && w.work < budget; {
 		t := w.letOut(w.ordinary.Front().Value.(*task), &w.batch)
-		w.work, w.batchLeftAt = w.work+t.work, now
+		w.work += t.work
 		start(t)
 	}
 }
@@ -149,7 +148,7 @@ func (w *window) letOutStream(now Instant, start func(*task)) {
 		if t.work > mostWorkInAStream {
 			return
 		}
-		w.work, w.batchLeftAt = w.work+t.work, now
+		w.work += t.work
 		start(w.letOut(t, &w.batch))
 	}
 }
@@ -161,13 +160,6 @@ func (w *window) letOut(t *task, to *linked.List) *task {
 		w.inBatch++
 	}
 	return t
-}
-
-// hasStarvedReads says whether the batch has been out for long, and has no write that would make the
-// session short of numbers.
-func (w *window) hasStarvedReads(now Instant) bool {
-	writes := tasksIn(func(t *task) bool { return t.op != nil }, &w.batch)
-	return w.batch.Len() > 0 && len(writes) == 0 && now.Sub(w.batchLeftAt) > starvedAfter
 }
 
 func (w *window) hasUrgentRenewal(lease Handle) bool {

@@ -12,8 +12,9 @@ import (
 // A byHand is a client that has registered, and whose calls get only the answers that a test gives.
 type byHand struct {
 	*Client
-	t      *testing.T
-	newest uint64 // The last call that the test has seen.
+	t         *testing.T
+	hasGroups bool
+	newest    uint64 // The last call that the test has seen.
 }
 
 type sentWrite struct {
@@ -23,13 +24,13 @@ type sentWrite struct {
 	keepAlive keepAlive // Zero for any other request.
 }
 
-// answeringByHand plays a cluster that has no keep-alives.
+// answeringByHand plays a cluster that has no room for groups, so each lease and place sends its own calls.
 func answeringByHand(t *testing.T) *byHand {
 	c := &byHand{Client: connect(t, patient(t)), t: t}
 	must(c.Revoke(ctx, "nothing", 0))
 	c.session.mu.Lock()
 	defer c.session.mu.Unlock()
-	c.session.keepAlives.refusedAt = Now().Add(time.Hour) // So no probe falls due.
+	c.session.window.pausedUntil = Now().Add(time.Hour) // So it sends batches, and no stream.
 	c.session.dispatcher.send, c.newest = func(netip.AddrPort, []byte) {}, c.session.dispatcher.lastCall
 	return c
 }
@@ -51,6 +52,10 @@ func (c *byHand) next() (sent sentWrite) {
 		}
 		return pending != nil
 	})
+	if sent.keepAlive.Beat != 0 && !c.hasGroups {
+		c.answer(sent, failed{Reason: failedFull})
+		return c.next()
+	}
 	return sent
 }
 

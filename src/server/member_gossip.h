@@ -13,8 +13,13 @@ namespace tidelock::server {
 // No quorum is counted by this list. Nothing is sent until the members first change.
 class MemberGossip {
  public:
-  explicit MemberGossip(const config::Config& file) : file_(file) {
-    if (file.members_version != nopaxos::MembersVersion{}) news_.members = list_members(file);
+  explicit MemberGossip(const config::Config& file) : file_(file) { forget(); }
+
+  // Goes back to the file's list.
+  void forget() {
+    news_ = {};
+    from_log_ = false;
+    if (file_.members_version != nopaxos::MembersVersion{}) news_.members = list_members(file_);
   }
 
   // Returns whether the list was news.

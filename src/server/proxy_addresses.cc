@@ -1,5 +1,7 @@
 #include "server/proxy_addresses.h"
 
+#include <algorithm>
+
 #include "server/process/log.h"
 
 namespace tidelock::server {
@@ -17,6 +19,7 @@ const net::Address* ProxyAddresses::find(std::uint8_t proxy) const {
 
 void ProxyAddresses::on_datagram(const Origin& origin) {
   Proxy& proxy = proxies_.at(origin.proxy);
+  proxy.newest_key = std::max(proxy.newest_key, origin.key);
   if (proxy.tag == origin.tag) return;
   if (!proxy.address || tag_of(origin.source) == origin.tag) move(origin.proxy, origin.source);
   proxy.tag = origin.tag;
@@ -47,6 +50,12 @@ void ProxyAddresses::on_copy(ByteView header, const net::Address& source) {
     } else if (entropy_() % ++draw->entries == 0) {
       draw->winner = source;
     }
+  }
+}
+
+void ProxyAddresses::forget_retired(seal::Epoch oldest_key) {
+  for (Proxy& proxy : proxies_) {
+    if (proxy.newest_key < oldest_key) proxy = {};
   }
 }
 

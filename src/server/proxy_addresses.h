@@ -8,7 +8,7 @@
 #include "base/entropy.h"
 #include "net/address.h"
 #include "protocol/group.h"
-#include "seal/crypto.h"
+#include "seal/keys.h"
 
 namespace tidelock::server {
 
@@ -29,6 +29,7 @@ class ProxyAddresses {
     net::Address source;
     ByteView tag;     // Of the address that the proxy believes it has.
     ByteView header;  // The seal's, which only its copies share.
+    seal::Epoch key = 0;
   };
 
   ProxyAddresses(const seal::Key& naming, Entropy entropy)
@@ -41,6 +42,9 @@ class ProxyAddresses {
   void on_answered(const Origin& heartbeat);    // After on_datagram(), if it has an echo.
   void on_unanswered(const Origin& heartbeat);  // Or else.
   void on_copy(ByteView header, const net::Address& source);
+  // Of the proxies that have been heard only under keys before this one. A thief may have been
+  // them.
+  void forget_retired(seal::Epoch oldest_key);
 
  private:
   static constexpr std::uint64_t kHeartbeatsPerTurn = 32;
@@ -55,6 +59,7 @@ class ProxyAddresses {
     std::optional<Draw> draw;
     Bytes tag;                     // The last that it sent.
     std::uint64_t unanswered = 0;  // Heartbeats in a row.
+    seal::Epoch newest_key = 0;
   };
 
   void move(std::size_t proxy, const net::Address& to);

@@ -1,10 +1,14 @@
 // Rotations of the cluster key, where a proxy has its own copy of the file, as on another machine.
+#include <sstream>
+
 #include "api/administrator.h"
+#include "config/members.h"
 #include "net/inbox.h"
 #include "net/udp_socket.h"
 #include "processes/proxies.h"
 #include "seal/key_file.h"
 #include "seal/peer_channel.h"
+#include "server/charter.h"
 #include "server/operator_codec.h"
 #include "support/admin_right.h"
 #include "support/known_issue.h"
@@ -63,12 +67,15 @@ class Rotation : public Proxies {
     ASSERT_THAT(step("retire-cluster-key --force"), Exits(4, "proxy 0"));
     ASSERT_THAT(finish("retire-cluster-key"), Exits(0, "only the newest"));
   }
-  void restart_proxy_on(const seal::Keyring& old) {
+  void stop_proxy() {
     tethers.clear();
     for (const net::HostPort& at :
          {config.proxies[0].peer_address, config.proxies[0].client_address}) {
       ASSERT_TRUE(eventually([&] { return net::UdpSocket::is_free(at.resolve()); }));
     }
+  }
+  void restart_proxy_on(const seal::Keyring& old) {
+    ASSERT_NO_FATAL_FAILURE(stop_proxy());
     seal::write_key_file(remote_key, to_text(old));
     config::Config remote = config;
     remote.cluster_key = remote_key;
@@ -119,6 +126,110 @@ TEST_F(Rotation, AForcedRetirementSucceedsOnlyOnceNoServerTakesTheOldKey) {
   EXPECT_THAT(tidelock("retire-cluster-key --force --timeout 1s"), Exits(3, "MAY STILL WORK"));
   EXPECT_THAT(finish("retire-cluster-key"), Exits(0, "only the newest"));
   EXPECT_NE(tidelock(thief).exit, 0);
+}
+
+// The thief has the proxy.key of the first cluster key, and a socket.
+class StolenProxyKey : public Rotation {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(Rotation::SetUp());
+    stolen = seal::RoleKeys(keyring()).reduced_to(seal::KeyRole::kProxy);
+    socket.emplace(config.proxies[0].peer_address.resolve().with_port(0));
+  }
+
+  void send_as(nopaxos::Node self, Member to, ByteView plain) const {
+    Bytes datagram;
+    seal::PeerChannel(*stolen, self).seal(node_of(to), plain, datagram);
+    socket->send(address_of(to, config).resolve(), datagram);
+  }
+  [[nodiscard]] bool follows_members(nopaxos::MembersVersion version) const {
+    const ClusterStatus status = Operator(config).survey(1s);
+    return status.proxies.at(0) && status.proxies[0]->peers.members == version;
+  }
+  [[nodiscard]] bool knows_proxy(std::uint8_t index) const {
+    return Operator(config).locate_proxy(index).has_value();
+  }
+  [[nodiscard]] Ran list_through_the_proxy() {
+    for (const std::uint8_t i : {0, 1}) cluster->cut_off_clients(sequencer_member(i));
+    return tidelock(list_with(keyring()) + " --timeout 60s");
+  }
+
+  std::optional<seal::RoleKeys> stolen;
+  std::optional<net::UdpSocket> socket;
+};
+
+TEST_F(StolenProxyKey, NothingThatItMadeOutlastsARotationAndARetirement) {
+  const config::Path made_key = folder.path() / "made.key";
+  seal::PrincipalKey made = keyring().issue(seal::kFirstCredential);
+  made.secret = stolen->keys.back().principal_secret(seal::kFirstCredential).value();
+  seal::write_key_file(made_key, to_text(made));
+  const std::string thiefs_list = "list --key " + made_key.string();
+  ASSERT_NO_FATAL_FAILURE(rotate());
+  ASSERT_THAT(tidelock(thiefs_list + " --timeout 60s"), Exits(0, "name=witness"));
+
+  constexpr std::uint8_t kFalseProxy = 5;
+  const Bytes charter = wire::encode(identity_of(config));
+  ASSERT_TRUE(eventually([&] {
+    send_as(nopaxos::proxy_node(kFalseProxy), sequencer_member(0), "tag!" + charter);
+    return knows_proxy(kFalseProxy);
+  }));
+  nopaxos::MemberNews lie{.members = config::list_members(config)};
+  lie.members.group.version = {1000};
+  for (const std::uint8_t i : {0, 1}) lie.members.sequencers[i].address = socket->address().text();
+  ASSERT_TRUE(eventually([&] {
+    send_as(nopaxos::sequencer_node(2), proxy_member(0),
+            charter + wire::encode(nopaxos::Message(lie)));
+    return follows_members(lie.members.version());
+  }));
+
+  ASSERT_THAT(step("retire-cluster-key --force"), Exits(4, "proxy 0"));
+  copy_to_proxy();
+  ASSERT_TRUE(eventually([&] { return follows_members({}); }));
+  EXPECT_THAT(list_through_the_proxy(), Exits(0, "name=witness"));
+  EXPECT_TRUE(eventually([&] { return knows_proxy(0) && !knows_proxy(kFalseProxy); }));
+  EXPECT_NE(tidelock(thiefs_list + " --timeout 3s").exit, 0);
+}
+
+// The proxy's file names the sequencers where none runs, so it depends on the list that it is told.
+class OutdatedProxy : public StolenProxyKey {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(StolenProxyKey::SetUp());
+    no_failover.reset();
+    config::Config outdated = config;
+    outdated.cluster_key = remote_key;
+    for (config::Sequencer& each : outdated.sequencers) {
+      each.peer_address = former.emplace_back(socket->address().with_port(0)).address();
+    }
+    ASSERT_TRUE(eventually([&] { return tidelock("remove-replica 4").exit == 0; }));
+    config = config::load(file);
+    stop_proxy();
+    run_proxy(0, outdated);
+    ASSERT_THAT(list_through_the_proxy(), Exits(0, "name=witness"));
+  }
+
+  std::list<net::UdpSocket> former;
+};
+
+TEST_F(OutdatedProxy, KeepsATrueListThroughARetirement) {
+  ASSERT_NO_FATAL_FAILURE(rotate());
+  ASSERT_NO_FATAL_FAILURE(retire());
+  EXPECT_THAT(list_through_the_proxy(), Exits(0, "name=witness"));
+  std::ostringstream log;
+  log << std::ifstream(cluster->log_file(proxy_member(0))).rdbuf();
+  EXPECT_THAT(log.str(), testing::AllOf(HasSubstr("server moved"), Not(HasSubstr("dropped"))));
+}
+
+// The sequencers restart, so none of them remembers the proxy, or tells it anything unasked.
+TEST_F(OutdatedProxy, FindsTheSequencersAgainThoughItMissedTheWholeRotation) {
+  for (const char* command :
+       {"rotate-cluster-key", "rotate-cluster-key --resume", "retire-cluster-key"}) {
+    ASSERT_THAT(step(command + std::string(" --force")), Exits(4, "proxy 0"));
+  }
+  ASSERT_EQ(keyring().keys.size(), 1);
+  for (const std::uint8_t i : {0, 1}) cluster->kill(sequencer_member(i));
+  copy_to_proxy();
+  EXPECT_THAT(list_through_the_proxy(), Exits(0, "name=witness"));
 }
 
 TEST_F(Rotation, ServersThatStartOnAnOldFileDoNotTakeTheRetiredKey) {

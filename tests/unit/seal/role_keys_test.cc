@@ -4,7 +4,6 @@
 #include "seal/key_file.h"
 #include "seal/key_watch.h"
 #include "seal/peer_channel.h"
-#include "support/known_issue.h"
 #include "support/stolen_keys.h"
 #include "support/temp_folder.h"
 #include "unit/seal/connections.h"
@@ -241,11 +240,6 @@ TEST_F(LesserKeys, AProcessTakesItsOwnFileOrTheClusterKeyAndNoOther) {
               testing::ThrowsMessage<Error>(HasSubstr("but the cluster key is needed")));
   write_key_file(cluster_key, to_text(keyring));
   for (const KeyRole role : kLesser) EXPECT_EQ(refusal(role), "");
-}
-
-TEST(StolenProxyKey, MakesNoPrincipalsKey) {
-  const RoleKeys stolen = RoleKeys(Keyring::generate()).reduced_to(KeyRole::kProxy);
-  KNOWN_ISSUE(!stolen.keys.back().principal_secret(kFirstCredential));
 }
 
 }  // namespace

@@ -175,12 +175,16 @@ TEST_F(StolenProxyKey, NothingThatItMadeOutlastsARotationAndARetirement) {
   }));
   nopaxos::MemberNews lie{.members = config::list_members(config)};
   lie.members.group.version = {1000};
-  for (const std::uint8_t i : {0, 1}) lie.members.sequencers[i].address = socket->address().text();
+  for (const std::uint8_t i : {0, 1}) {
+    lie.members.sequencers[i].id = {1000};
+    lie.members.sequencers[i].address = socket->address().text();
+  }
   ASSERT_TRUE(eventually([&] {
     send_as(nopaxos::sequencer_node(2), proxy_member(0),
             charter + wire::encode(nopaxos::Message(lie)));
     return follows_members(lie.members.version());
   }));
+  ASSERT_TRUE(eventually([&] { return !stats_of(proxy_member(0)).in_service; }));
 
   ASSERT_THAT(step("retire-cluster-key --force"), Exits(4, "proxy 0"));
   copy_to_proxy();
@@ -190,7 +194,8 @@ TEST_F(StolenProxyKey, NothingThatItMadeOutlastsARotationAndARetirement) {
   EXPECT_NE(tidelock(thiefs_list + " --timeout 3s").exit, 0);
 }
 
-// The proxy's file names the sequencers where none runs, so it depends on the list that it is told.
+// The proxy's file names only sequencers that have been replaced, so it depends on the list that it
+// is told.
 class OutdatedProxy : public StolenProxyKey {
  protected:
   void SetUp() override {
@@ -199,6 +204,7 @@ class OutdatedProxy : public StolenProxyKey {
     config::Config outdated = config;
     outdated.cluster_key = remote_key;
     for (config::Sequencer& each : outdated.sequencers) {
+      each.id = {99};
       each.peer_address = former.emplace_back(socket->address().with_port(0)).address();
     }
     ASSERT_TRUE(eventually([&] { return tidelock("remove-replica 4").exit == 0; }));

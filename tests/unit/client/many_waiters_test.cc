@@ -13,6 +13,16 @@ struct ManyWaits : ::testing::Test {
     for (const auto& held : adas) bobs.push_back(bob.acquire(held->belief().name, 10min, 1min));
     world.run_for(1s);
   }
+  void expect_prompt_turns() {
+    world.one_way = [] { return 25ms; };  // A round of polls takes over a second.
+    world.run_for(5s);
+    for (const std::size_t i : {0U, 300U, 600U, 900U}) {
+      const Instant released = world.now;
+      adas[i]->release(released, {});
+      EXPECT_EQ(world.await(bobs[i]).ending, Ending::kGranted);
+      EXPECT_LT(world.now - released, 200ms);
+    }
+  }
 
   World world;
   World::User& ada = world.user();
@@ -144,16 +154,7 @@ TEST_F(ManyWaits, StayUrgentWithinTheRate) {
   EXPECT_TRUE(bob.calls.ordinary.empty());
 }
 
-TEST_F(ManyWaits, ATurnOvertakesThePolls) {
-  world.one_way = [] { return 25ms; };  // A round of polls takes over a second.
-  world.run_for(5s);
-  for (const std::size_t i : {0U, 300U, 600U, 900U}) {
-    const Instant released = world.now;
-    adas[i]->release(released, {});
-    EXPECT_EQ(world.await(bobs[i]).ending, Ending::kGranted);
-    EXPECT_LT(world.now - released, 200ms);
-  }
-}
+TEST_F(ManyWaits, ATurnOvertakesThePolls) { expect_prompt_turns(); }
 
 // Cyd is second in line for some of the names.
 struct ManyWaitsAndARival : ManyWaits {
@@ -266,16 +267,13 @@ TEST_F(ManyPolls, DoNotHoldBackADueRenewal) {
   }
 }
 
-TEST_F(ManyPolls, LeaveAShareOfTheRateToOrdinaryCalls) {
-  world.rate = 200;
-  world.run_for(10s);
-  EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone);
-}
-
-TEST_F(ManyPolls, LeaveRoomForOrdinaryCallsOnASlowPath) {
-  world.one_way = [] { return 100ms; };
-  world.run_for(10s);
-  EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone);
+TEST_F(ManyPolls, LeaveRoomForOrdinaryCallsOverARateAndOnASlowPath) {
+  for (const bool slow : {false, true}) {
+    world.rate = slow ? std::nullopt : std::optional(200);
+    if (slow) world.one_way = [] { return 100ms; };
+    world.run_for(10s);
+    EXPECT_EQ(world.await(bob.get("printer")).outcome, Outcome::kDone) << slow;
+  }
 }
 
 TEST_F(ManyPolls, StayUrgentWithinTheRate) {
@@ -286,16 +284,7 @@ TEST_F(ManyPolls, StayUrgentWithinTheRate) {
   EXPECT_TRUE(bob.calls.ordinary.empty());
 }
 
-TEST_F(ManyPolls, AreOvertakenByATurn) {
-  world.one_way = [] { return 25ms; };  // A round of polls takes over a second.
-  world.run_for(5s);
-  for (const std::size_t i : {0U, 300U, 600U, 900U}) {
-    const Instant released = world.now;
-    adas[i]->release(released, {});
-    EXPECT_EQ(world.await(bobs[i]).ending, Ending::kGranted);
-    EXPECT_LT(world.now - released, 200ms);
-  }
-}
+TEST_F(ManyPolls, AreOvertakenByATurn) { expect_prompt_turns(); }
 
 TEST_F(ManyPolls, LoseNoTurnOnASlowPath) {
   queue_rivals();

@@ -112,6 +112,13 @@ std::optional<Frame> get_frame(ByteView bytes, Salt salt, Link previous) {
   return frame;
 }
 
+FrameStart peek_frame(ByteView bytes) {
+  wire::Cursor in(bytes);
+  FrameStart start;
+  wire::get(in, start);
+  return start;
+}
+
 bool holds_later_frame(ByteView bytes, Salt salt) {
   return bytes.find(wire::encode(salt), 1) != ByteView::npos;
 }

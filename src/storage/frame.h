@@ -45,6 +45,12 @@ Link put_frame(Bytes& out, Salt salt, Link previous, const FrameHead& head, Byte
 
 // The frame at the start of `bytes`, if it is whole and follows `previous`.
 [[nodiscard]] std::optional<Frame> get_frame(ByteView bytes, Salt salt, Link previous);
+// What a frame at the start of `bytes` says of itself. Nothing is checked.
+struct FrameStart {
+  Salt salt;
+  Link link;
+};
+[[nodiscard]] FrameStart peek_frame(ByteView bytes);
 // Whether any frame, whole or not, begins in `bytes` after the first byte.
 [[nodiscard]] bool holds_later_frame(ByteView bytes, Salt salt);
 

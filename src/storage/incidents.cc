@@ -116,6 +116,15 @@ void Incidents::reconsider(const Judge& is_sound) {
   }
 }
 
+std::optional<EarlierFiles> Incidents::earlier_files() {
+  std::optional<EarlierFiles> oldest;
+  reconsider([&](const Inventory& before, const std::optional<Marker>& marker) {
+    oldest = {before, marker};
+    return false;
+  });
+  return notes_.empty() ? std::nullopt : oldest;
+}
+
 // The verdict is in the first of the later segments, so that one goes last.
 void Incidents::go_back(const Incident& incident, const Inventory& all) {
   Files later;

@@ -26,6 +26,12 @@ struct Incident {
   std::optional<Marker> marker;   // It may show them to be an old copy, and a reboot erases it.
 };
 
+// The files from before an incident, and the marker of that time.
+struct EarlierFiles {
+  Inventory inventory;
+  std::optional<Marker> marker;
+};
+
 class Incidents {
  public:
   using Judge = std::function<bool(const Inventory&, const std::optional<Marker>&)>;
@@ -35,6 +41,8 @@ class Incidents {
   // Goes back to the files from before an incident, if `is_sound` says so of them. After a crash at
   // any point, the disk is either still lost or has gone back, and this can be done again.
   void reconsider(const Judge& is_sound);
+  // Those of the oldest incident to which the disk could go back, if they were sound.
+  [[nodiscard]] std::optional<EarlierFiles> earlier_files();
   // Durably, before anything else is written. It raises the floor.
   [[nodiscard]] Incident note(const Inventory& found, const std::vector<std::string>& unusable);
   // New segments and snapshots are numbered above this. Zero until the first incident.

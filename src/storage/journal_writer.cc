@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "storage/incidents.h"
+#include "storage/salvage.h"
 
 namespace tidelock::storage {
 
@@ -35,6 +36,38 @@ void JournalWriter::open(const Standing& standing, Slot last, Slot snapshot) {
   last_ = last;
   note_synced_end();
   if (trust_ == Trust::kVerified) disk_.set_marker(marker_for(standing));
+}
+
+// Until the one frame that gives the trust is durable, the disk is lost and can be repaired again.
+// The marker names a write that this journal no longer has, so it is cleared meanwhile, as by a
+// reboot. The incident is closed only afterwards, which is still before any vote.
+void JournalWriter::restore(const LastWrite& write, Slot snapshot, Entries entries) {
+  check(is_lost() && ready(), "only an idle, lost disk is restored");
+  raise_version(write.version);
+  raise_version_for(entries);
+  trimmed_ = snapshot;
+  vouchers_ = {};
+  FrameHead head{.run = run_, .write = ++end_.write, .standing = write.standing, .keep = snapshot};
+  head.standing.trust = Trust::kLost;
+  while (!head.completes_write) disk_.write_now(next_frame(head, entries));
+
+  if (write.owns_marker) {
+    log_ = disk_.marker().value_or(Marker{}).log;
+    disk_.set_marker(std::nullopt);
+  }
+  vouchers_ = write.vouchers;
+  head.write = ++end_.write;
+  head.standing = write.standing;
+  disk_.write_now(next_frame(head, entries));
+  if (write.owns_marker) disk_.set_marker(marker_for(write.standing));
+  set_trust(write.standing.trust);
+}
+
+void JournalWriter::raise_version_for(Entries entries) {
+  for (const nopaxos::LoggedEntry* logged : entries) {
+    const auto* config = config_in(logged->entry);
+    if (config != nullptr) raise_version(config->version);
+  }
 }
 
 // Once this disk's word counts, there is no way back to its earlier files.
@@ -121,10 +154,7 @@ nopaxos::WriteNumber JournalWriter::write(const Standing& standing, Slot keep, E
   head.standing.trust = trust_;
   last_ = keep + entries.size();
   if (!entries.empty()) note_log(entries.back()->prefix, standing.sync_point);
-  for (const nopaxos::LoggedEntry* logged : entries) {
-    const auto* config = config_in(logged->entry);
-    if (config != nullptr) raise_version(config->version);
-  }
+  raise_version_for(entries);
 
   Ticket ticket;
   while (!head.completes_write) ticket = disk_.submit(Lane::kJournal, next_frame(head, entries));

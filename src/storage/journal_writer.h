@@ -15,6 +15,8 @@
 
 namespace tidelock::storage {
 
+struct LastWrite;
+
 // Appends frames, one disk write at a time, and moves the marker behind them.
 class JournalWriter final : public nopaxos::Journal {
  public:
@@ -28,6 +30,11 @@ class JournalWriter final : public nopaxos::Journal {
   // Those from `before_incident` are not reused while the disk is lost, since it may go back to
   // them.
   void prepare(const std::vector<std::string>& unused, std::vector<std::string> before_incident);
+  // The last writes of a run on a lost disk, which wait for the disk. They replace its log by
+  // `entries`, which follow the published `snapshot`, and then give the disk back its trust.
+  void restore(const LastWrite& write, nopaxos::Slot snapshot,
+               std::span<const nopaxos::LoggedEntry* const> entries);
+  [[nodiscard]] bool is_lost() const { return trust_ == nopaxos::Trust::kLost; }
   void poll(double scale);  // See Layout::scale_for().
   [[nodiscard]] nopaxos::WriteNumber begun() const { return end_.write; }
   [[nodiscard]] JournalIndex& archive() { return index_; }
@@ -70,6 +77,7 @@ class JournalWriter final : public nopaxos::Journal {
   // Takes as many entries as fit the segment off `entries`, and moves `head.keep` past them.
   DiskWrite next_frame(FrameHead& head, Entries& entries);
   void start_segment();
+  void raise_version_for(Entries entries);
   void set_trust(nopaxos::Trust trust);
   [[nodiscard]] Marker marker_for(const nopaxos::Standing& standing) const;  // Of the last write.
   void note_log(const nopaxos::Prefix& tip, nopaxos::Slot saved);

@@ -86,6 +86,20 @@ Bytes piece_table(const SnapshotHeader& header, std::span<const std::uint32_t> s
   return table;
 }
 
+void write_snapshot_now(Disk& disk, const Owner& owner, const Found<SnapshotHeader>& found,
+                        ByteView contents) {
+  const auto& [file, header] = found;
+  const std::size_t capacity = piece_capacity(header);
+  for (std::size_t index = 0; index * capacity < contents.size(); index += kPiecesPerBlock) {
+    const ByteView block = contents.substr(index * capacity, kPiecesPerBlock * capacity);
+    disk.write_now({file, kPage + index * header.piece_bytes,
+                    store_pieces(header, index, block, /*compress=*/false).bytes});
+  }
+  disk.write_now({.file = file, .sync = Sync::kWholeFile});
+  disk.write_now({file, 0, encode_header({owner, header, nopaxos::snapshot_version(contents)}),
+                  Sync::kWholeFile});
+}
+
 PieceMap::PieceMap(Found<SnapshotHeader> found, std::span<const std::uint32_t> sizes)
     : Found<SnapshotHeader>(std::move(found)) {
   for (const std::uint32_t size : sizes) starts_.push_back(starts_.back() + size);

@@ -27,6 +27,10 @@ struct StoredPieces {
                                         ByteView contents, bool compress);
 [[nodiscard]] Bytes piece_table(const SnapshotHeader& header, std::span<const std::uint32_t> sizes);
 
+// Writes and publishes a whole snapshot, in a file that has none. Waits for the disk.
+void write_snapshot_now(Disk& disk, const Owner& owner, const Found<SnapshotHeader>& found,
+                        ByteView contents);
+
 // Where a snapshot's pieces are.
 struct PieceMap : Found<SnapshotHeader> {
   // `sizes` are those of all the pieces, or none if the header has no table.

@@ -67,6 +67,16 @@ void SnapshotFiles::publish() {
   advance_draft();
 }
 
+void SnapshotFiles::publish_now(const nopaxos::Prefix& prefix, ByteView contents) {
+  check(!publishing_, "snapshots are published in the order of their numbers");
+  const SnapshotHeader header{.number = ++number_,
+                              .prefix = prefix,
+                              .size = contents.size(),
+                              .piece_bytes = static_cast<std::uint32_t>(layout_.piece_bytes),
+                              .salt = {entropy_()}};
+  write_snapshot_now(disk_, owner_, {unused_name(kSnapshotFile, files_), header}, contents);
+}
+
 void SnapshotFiles::make_latest(std::shared_ptr<SnapshotFile> snapshot) {
   latest_ = std::move(snapshot);
   open_.push_back(latest_);

@@ -25,6 +25,8 @@ class SnapshotFiles final : public nopaxos::SnapshotStore {
   // The files that claimed to hold a newer one.
   [[nodiscard]] const std::vector<std::string>& corrupt() const { return corrupt_; }
   void number_above(SnapshotNumber number) { number_ = std::max(number_, number); }
+  // In a file of its own, since a draft may be under way. It is latest() only after a restart.
+  void publish_now(const nopaxos::Prefix& prefix, ByteView contents);
   void poll();
   [[nodiscard]] bool is_awaited() const { return awaited_; }
   [[nodiscard]] std::vector<std::string> spares() const;  // The files that a draft may overwrite.

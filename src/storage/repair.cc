@@ -1,0 +1,86 @@
+#include "storage/repair.h"
+
+#include <algorithm>
+
+#include "nopaxos/asks.h"
+
+namespace tidelock::storage {
+
+using nopaxos::Slot;
+
+Repair::Work::Work(Salvage salvage, nopaxos::Network& network, const nopaxos::Timing& timing,
+                   Instant now)
+    : last_write(salvage.last_write),
+      log(std::move(salvage.entries), last_write ? std::optional(last_write->log) : std::nullopt),
+      fetch(log, network, timing, now) {}
+
+void Repair::receive(nopaxos::Node from, const nopaxos::Message& message, Instant now) {
+  if (!storage_.may_be_mended() || from.role != nopaxos::Role::kReplica ||
+      from.index >= nopaxos::kMaxReplicas) {
+    return;
+  }
+  peers_[from.index] = true;
+  if (!work_) return;
+  if (fetching_) work_->fetch.receive(from.index, message, now);
+  const auto* request = std::get_if<nopaxos::LogRequest>(&message);
+  if (request == nullptr) return;
+  // The replica itself answers for the log before the damage.
+  nopaxos::for_each_item(request->slots, [&](std::uint64_t slot) {
+    const nopaxos::LoggedEntry* logged = work_->log.find({slot});
+    if (logged == nullptr || Slot{slot} <= replica_.log().end()) return;
+    network_.send(from, nopaxos::LogEntry{logged->prefix.mark, /*saved=*/false, logged->entry});
+  });
+}
+
+bool Repair::advance(Instant now) {
+  using enum nopaxos::ReplicaStatus::Phase;
+  fetching_ = false;
+  if (!storage_.may_be_mended()) {
+    work_.reset();
+    return false;
+  }
+  const nopaxos::ReplicaStatus status = replica_.status();
+  if (status.phase == kFollowing || status.phase == kCatchingUp) led_at_ = now;
+  if (now - led_at_ < timing_.donor_timeout) return false;
+  const Slot covered = own_snapshot().mark.slot;
+  if (!work_) {
+    Salvage found = storage_.salvage(covered);
+    obstacle_ = found.obstacle;
+    work_.emplace(std::move(found), network_, timing_, now);
+  }
+  // An accepted loss gives up what this disk had.
+  const std::optional<LastWrite>& last_write = work_->last_write;
+  if (!last_write || status.entering != Slot{} || replica_.origin() > last_write->log.origin) {
+    return false;
+  }
+  if (mend_if_complete(*last_write, status.standing)) return true;
+  fetching_ = true;
+  work_->fetch.advance(peers_, covered, now);
+  return false;
+}
+
+bool Repair::mend_if_complete(LastWrite last_write, const nopaxos::Standing& present) {
+  if (!storage_.journal().ready() || storage_.snapshots().publishing()) return false;
+  const nopaxos::Prefix own = own_snapshot();
+  const nopaxos::FetchedSnapshot* fetched = nullptr;
+  if (!work_->log.is_completed_by(own)) {
+    fetched = work_->fetch.snapshot();
+    if (fetched == nullptr || fetched->prefix.mark.slot < own.mark.slot) return false;
+  }
+  const nopaxos::Prefix& base = fetched != nullptr ? fetched->prefix : own;
+  last_write.standing.promised = std::max(last_write.standing.promised, present.promised);
+  storage_.mend(last_write, fetched, work_->log.entries_after(base));
+  return true;
+}
+
+std::optional<nopaxos::Lack> Repair::lack() const {
+  if (!fetching_ || !work_) return std::nullopt;
+  return work_->log.lack(own_snapshot().mark.slot);
+}
+
+nopaxos::Prefix Repair::own_snapshot() const {
+  const std::shared_ptr latest = storage_.snapshots().latest();
+  return latest ? latest->prefix() : nopaxos::Prefix{};
+}
+
+}  // namespace tidelock::storage

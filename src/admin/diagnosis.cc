@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/proxy_diagnosis.h"
+#include "admin/repair_diagnosis.h"
 #include "admin/spare_diagnosis.h"
 #include "admin/upgrade.h"
 #include "config/table.h"
@@ -167,6 +168,7 @@ class Diagnosis {
                  "run a mended program without that setting, or see `tidelock accept-loss`");
     }
     if (const auto away = diagnose_away_disks(status_)) return findings_.push_back(*away);
+    std::ranges::move(diagnose_repairs(status_), std::back_inserter(findings_));
     status_.awaits_trust() ? explain_wait_for_trust() : explain_lack_of_quorum(down);
   }
 

@@ -8,6 +8,21 @@ namespace tidelock::storage {
 
 using nopaxos::Slot;
 
+namespace {
+
+// An accepted loss, or a view that has made this replica a newcomer, has no use for what it had.
+bool is_given_up(const nopaxos::Standing& earlier, const nopaxos::ReplicaStatus& status) {
+  const nopaxos::Standing& present = status.standing;
+  if (status.entering != Slot{}) return true;
+  const auto is_earlier_disk = [&](nopaxos::Generation each) {
+    return each.value == earlier.generation.value;
+  };
+  return present.last_normal > earlier.last_normal &&
+         std::ranges::none_of(present.generations, is_earlier_disk);
+}
+
+}  // namespace
+
 Repair::Work::Work(Salvage salvage, nopaxos::Network& network, const nopaxos::Timing& timing,
                    Instant now)
     : last_write(salvage.last_write),
@@ -48,9 +63,9 @@ bool Repair::advance(Instant now) {
     obstacle_ = found.obstacle;
     work_.emplace(std::move(found), network_, timing_, now);
   }
-  // An accepted loss gives up what this disk had.
   const std::optional<LastWrite>& last_write = work_->last_write;
-  if (!last_write || status.entering != Slot{} || replica_.origin() > last_write->log.origin) {
+  if (!last_write || is_given_up(last_write->standing, status) ||
+      replica_.origin() > last_write->log.origin) {
     return false;
   }
   if (mend_if_complete(*last_write, status.standing)) return true;

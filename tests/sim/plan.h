@@ -105,10 +105,8 @@ struct Plan {
   Duration think_time{};    // at most this far apart.
   std::size_t ballast = 0;  // Leases that only sit there, so that a snapshot has many pieces.
 
-  nopaxos::ClusterVersion version = nopaxos::kLatestVersion;  // With which the cluster is made.
-
-  // No Confirmation ever arrives, so every read goes through the log.
-  bool logs_reads = false;
+  // Below the oldest served version, the cluster does not start by itself. See old_cluster.h.
+  nopaxos::ClusterVersion disks_version = nopaxos::kLatestVersion;
 
   ExecutionPlan execution{};
 
@@ -120,7 +118,7 @@ struct Plan {
 
 // For a story in which reads stand for any logged request.
 inline Plan logging_reads(Plan plan = {}) {
-  plan.logs_reads = true;
+  plan.settings.logs_reads = true;
   return plan;
 }
 

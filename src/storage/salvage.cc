@@ -224,7 +224,8 @@ class Salvager {
                            .birth = first_session_.value_or(nopaxos::Mark{}).digest};
     for (const auto& [file, header] : earlier_.inventory.snapshots.found) {
       const nopaxos::Prefix& prefix = header.prefix;
-      if (prefix.origin == log.origin && prefix.birth != nopaxos::Digest{}) log.birth = prefix.birth;
+      if (prefix.origin == log.origin && prefix.birth != nopaxos::Digest{})
+        log.birth = prefix.birth;
     }
     // The journal's own entries up to its snapshot may be from a log that the snapshot replaced.
     const auto found = salvage_.entries.find(last_);

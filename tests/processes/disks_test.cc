@@ -6,6 +6,7 @@
 #include <sstream>
 #include <thread>
 
+#include "admin/diagnosis.h"
 #include "net/clock.h"
 #include "net/udp_socket.h"
 #include "processes/made_disks.h"
@@ -289,6 +290,38 @@ TEST_F(Disks, BytesThatAreOverwrittenDuringAnOutageAreMended) {
   const ClusterStatus after =
       cluster->await([](const ClusterStatus& status) { return status.replicas[0].has_value(); });
   KNOWN_ISSUE(after.replicas[0]->status.standing.trust != nopaxos::Trust::kLost);
+}
+
+TEST_F(Disks, ThreeDamagedDisksSayWhatTheyLackAndAreRepairedByOnePeer) {
+  start();
+  hold_printer();
+  write_several_segments();
+  await_saved_on(5);
+  stop_replicas();
+  for (const std::uint8_t replica : {0, 1, 2}) {
+    damage_printers_entry(replica);
+    cluster->start(replica_member(replica));
+  }
+  const auto all_three = [](auto is) {
+    return [is](const ClusterStatus& status) {
+      return std::all_of(status.replicas.begin(), status.replicas.begin() + 3,
+                         [&](const auto& report) { return report && is(*report); });
+    };
+  };
+  const ClusterStatus before =
+      cluster->await(all_three([](const ReplicaReport& it) { return it.lacks.has_value(); }), 60s);
+  EXPECT_EQ(before.replicas[0]->status.standing.trust, nopaxos::Trust::kLost);
+  EXPECT_THAT(diagnose(before, config).at(0).problem,
+              testing::HasSubstr("replica 0 is repairing its damaged disk, and lacks slots"));
+
+  cluster->start(replica_member(3));
+  const ClusterStatus after =
+      cluster->await(all_three([](const ReplicaReport& it) { return it.status.voting; }), 60s);
+  EXPECT_EQ(after.replicas[0]->process.pid, before.replicas[0]->process.pid);
+  EXPECT_TRUE(printer_is_held());
+  std::ostringstream log;
+  log << std::ifstream(cluster->log_file(replica_member(0))).rdbuf();
+  EXPECT_THAT(log.str(), testing::HasSubstr("lacks_slots"));
 }
 
 // The copies even find their originals' markers, which they must neither use nor spoil.

@@ -16,7 +16,8 @@ auto headers_of(const DiskImage& image) {
   std::map<decltype(Header::number), std::pair<std::string, Header>> found;
   for (const auto& [file, bytes] : image) {
     if (file.starts_with("damaged-")) continue;
-    const auto header = storage::decode_header(ByteView(bytes).substr(0, storage::kHeaderBytes), "");
+    const auto header =
+        storage::decode_header(ByteView(bytes).substr(0, storage::kHeaderBytes), "");
     const Header* own = header ? std::get_if<Header>(&header->contents) : nullptr;
     if (own != nullptr) found[own->number] = {file, *own};
   }
@@ -57,12 +58,13 @@ void damage_what_others_have(Random& random, DiskImage& image, nopaxos::Slot eve
 void damage_anything(Random& random, DiskImage& image) {
   const std::vector<FrameOnDisk> frames = frames_of(image);
   do {
-    const std::size_t back = random.below(random.chance(0.5) ? std::min(frames.size(), 4UL)
-                                                             : frames.size());
+    const std::size_t back =
+        random.below(random.chance(0.5) ? std::min(frames.size(), 4UL) : frames.size());
     const FrameOnDisk& victim = frames[frames.size() - 1 - back];
     Bytes& bytes = image[victim.file];
     const std::size_t offset = random.chance(0.2) ? 0 : victim.offset;
-    spoil(random, bytes, offset, std::min(random.one_of({20UL, 200UL, 2000UL}), bytes.size() - offset));
+    spoil(random, bytes, offset,
+          std::min(random.one_of({20UL, 200UL, 2000UL}), bytes.size() - offset));
   } while (random.chance(0.3));
 }
 

@@ -70,8 +70,9 @@ void HoleFetch::ask_for_entries(const ReplicaSet& peers, Slot covered) {
   if (lowest_asked_ > last) return;
   for (ReplicaIndex peer = 0; peer < kMaxReplicas; ++peer) {
     if (!peers[peer]) continue;
-    for_each_run(lowest_asked_.value, last.next().value,
-                 [&](Runs slots) { network_.send(replica_node(peer), LogRequest{std::move(slots)}); });
+    for_each_run(lowest_asked_.value, last.next().value, [&](Runs slots) {
+      network_.send(replica_node(peer), LogRequest{std::move(slots)});
+    });
   }
 }
 

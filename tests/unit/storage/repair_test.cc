@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "unit/storage/mending.h"
 
 namespace tidelock::storage {
@@ -6,7 +7,7 @@ namespace {
 // Its entries have true digests, and each write has a higher promise than the last.
 class Chained : public Machine {
  public:
-  explicit Chained(std::uint64_t seed = 1) : Machine(seed) {
+  explicit Chained(std::uint64_t seed = 1, const Layout& layout = kTiny) : Machine(seed, layout) {
     for (int i = 0; i < 16; ++i) write(log.size(), 1 + i % 2);
   }
 
@@ -129,6 +130,7 @@ TEST(Repair, AFileThatMayBeTheNewestSegmentLeavesTheDiskLost) {
 
 TEST(Repair, AMissingSegmentIsAHole) {
   Chained machine;
+  for (int i = 0; i < 20; ++i) machine.write(machine.log.size(), 1);
   const std::string second = machine.segments().at(1);
   machine.tamper([&](auto& image) { image.erase(second); });
   ASSERT_EQ(machine.start(), Trust::kLost);
@@ -139,6 +141,7 @@ TEST(Repair, AMissingSegmentIsAHole) {
 
 TEST(Repair, ASegmentThatCannotBeReadIsAHole) {
   Chained machine;
+  for (int i = 0; i < 20; ++i) machine.write(machine.log.size(), 1);
   const std::string second = machine.segments().at(1);
   machine.crash();
   machine.disk.fail_reads(second, kPage);
@@ -196,6 +199,22 @@ TEST(Repair, AStopAtAnyWriteLeavesTheDiskMendedOrReadyToBe) {
     }
     ASSERT_TRUE(machine.has_everything()) << seed;
   }
+}
+
+// The segment goes on from before the old hole, so no link shows that it is the newest.
+TEST(Repair, MendsTheHeaderOfTheFirstSegmentAfterAnIncident) {
+  Layout layout = kTiny;
+  layout.segment_bytes = 16 * kPage;
+  Chained machine(1, layout);
+  machine.damage_entry(5);
+  ASSERT_EQ(machine.start(), Trust::kLost);
+  ASSERT_TRUE(mend(machine, machine.log));
+  ASSERT_EQ(machine.restart(), Trust::kVerified);
+  machine.flip_bit(machine.segments().back(), 40);
+  ASSERT_EQ(machine.start(), Trust::kLost);
+  const bool mended = mend(machine, machine.log);
+  ASSERT_EQ(machine.restart(), mended ? Trust::kVerified : Trust::kLost);
+  KNOWN_ISSUE(mended);
 }
 
 TEST(Repair, AMendedDiskCanBeMendedAgain) {

@@ -39,6 +39,7 @@ void leave_out_statistics(Report& report) {
     if constexpr (requires { body.status.session_changes; }) {
       body.status.session_changes.by_reason = {};
     }
+    if constexpr (requires { body.lacks; }) body.status.view_changes.by_reason = {};
     if constexpr (requires { body.tally; }) body.tally = {};
     if constexpr (requires { body.status.events; }) {
       using enum nopaxos::Event;

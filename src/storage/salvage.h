@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "nopaxos/repair/holed_log.h"
+#include "nopaxos/holed_log.h"
 #include "storage/incidents.h"
 
 namespace tidelock::storage {

@@ -50,7 +50,8 @@ void damage_what_others_have(Random& random, DiskImage& image, nopaxos::Slot eve
   // An earlier incident has broken the chain of links that shows where a segment belongs.
   const bool had_incident = std::ranges::any_of(
       image, [](const auto& file) { return file.first.starts_with("numbers-above-"); });
-  if (roll == 3 && !had_incident) return spoil(random, image[random.pick(frames).file], 0, storage::kHeaderBytes);
+  if (roll == 3 && !had_incident)
+    return spoil(random, image[random.pick(frames).file], 0, storage::kHeaderBytes);
   do {
     const FrameOnDisk& victim = random.pick(frames);
     spoil(random, image[victim.file], victim.offset, victim.frame.size);

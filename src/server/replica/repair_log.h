@@ -6,7 +6,7 @@
 
 #include "base/rate_limit.h"
 #include "server/process/log.h"
-#include "storage/repair.h"
+#include "storage/repair/repair.h"
 
 namespace tidelock::server {
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "nopaxos/repair/lack.h"
+#include "nopaxos/lack.h"
 #include "protocol/journal.h"
 
 namespace tidelock::nopaxos {
@@ -16,6 +16,12 @@ struct LogEnding {
   Slot saved;
   Slot origin;
   Digest birth;  // Zero if the damage has hidden it.
+};
+
+// A peer's snapshot, in memory, since the replica's own store has only one draft.
+struct FetchedSnapshot {
+  Prefix prefix;
+  Bytes bytes;
 };
 
 // A log with holes, which is proved from its end downwards. A digest covers all the entries before

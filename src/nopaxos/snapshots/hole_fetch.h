@@ -4,16 +4,10 @@
 #include <optional>
 
 #include "nopaxos/network.h"
-#include "nopaxos/repair/holed_log.h"
+#include "nopaxos/holed_log.h"
 #include "nopaxos/timing.h"
 
 namespace tidelock::nopaxos {
-
-// A peer's snapshot, in memory, since the replica's own store has only one draft.
-struct FetchedSnapshot {
-  Prefix prefix;
-  Bytes bytes;
-};
 
 // Asks every peer for the entries that a HoledLog lacks, and one peer at a time for a snapshot if
 // nobody has them. It uses the requests of a laggard, which any replica answers, serving or not.

@@ -1,4 +1,4 @@
-#include "nopaxos/repair/hole_fetch.h"
+#include "nopaxos/snapshots/hole_fetch.h"
 
 #include <algorithm>
 

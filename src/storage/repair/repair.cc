@@ -1,4 +1,4 @@
-#include "storage/repair.h"
+#include "storage/repair/repair.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "nopaxos/repair/holed_log.h"
+#include "nopaxos/holed_log.h"
 
 #include <algorithm>
 

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "nopaxos/repair/hole_fetch.h"
+#include "nopaxos/snapshots/hole_fetch.h"
 #include "nopaxos/replica/replica.h"
 #include "storage/salvage.h"
 #include "storage/storage.h"

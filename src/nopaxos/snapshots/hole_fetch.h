@@ -3,8 +3,8 @@
 #include <map>
 #include <optional>
 
-#include "nopaxos/network.h"
 #include "nopaxos/holed_log.h"
+#include "nopaxos/network.h"
 #include "nopaxos/timing.h"
 
 namespace tidelock::nopaxos {

@@ -7,8 +7,8 @@
 #include <optional>
 #include <string>
 
-#include "nopaxos/snapshots/hole_fetch.h"
 #include "nopaxos/replica/replica.h"
+#include "nopaxos/snapshots/hole_fetch.h"
 #include "storage/salvage.h"
 #include "storage/storage.h"
 

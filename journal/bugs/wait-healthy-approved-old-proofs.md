@@ -10,6 +10,10 @@
 
 **Cost.** `wait-healthy` takes at least a second.
 
-**What remains.** With a raised `failure_timeout`, a proof lasts twenty times that timeout, and the command still waits one second. To wait it out would add 20 s to each step of a rolling restart at a timeout of 1 s.
+**What that left.** With a raised `failure_timeout`, a proof lasts twenty times that timeout, and the command still waited one second. To wait it out would add 20 s to each step of a rolling restart at a timeout of 1 s.
+
+**The second fix.** Each server reports the age of the oldest proof that it counts, and the command waits until it is older than that itself. Links are tried ten times a second, so that adds no wait for them.
+A sequencer reports at least six timeouts, for which a silent proxy stays listed. A server of 0.4.0 reports no age, so beside one the command waits the whole twenty timeouts of its own file.
+We had hoped to drop the first second too, but the sequencers that a replica hears, and the sequencer's stall, have windows of their own.
 
 **Test.** `standby_on_a_detour.py` and `standby_large_datagrams.py` now run the command straight after the fault.

@@ -100,9 +100,11 @@ Likewise an uncordon must leave the name cordoned in the second run, and so in t
 - A replica of 0.4.0 that is the source, or has a tail, must be upgraded first. New replicas do not obey the `accept-loss` of 0.4.0.
 - A held principal keeps the quotas of the source's state, which a deposed leader may have changed. It can do nothing until the operator has run `set-principal`, which shows them.
 
-**Not covered.** A disk of another history reports no tail. That includes a source which entered a new history just before all the other replicas stopped: if another disk has data, a second `accept-loss` goes on from that one, as before.
+**A second attempt.** The power can fail again when only the source has entered the new history. The next `accept-loss` then goes on from another disk that has data, and it dropped whatever only the first source knew, saved or not.
+That disk cannot simply be the source again, since the old history may have gone on meanwhile. So its whole snapshot counts as a tail: each of its cordons is held, and each principal or limit that differs (`log_tails.py second-attempt`).
+A disk of an earlier history, or of another set of disks, reports nothing.
 
-**Tests.** `Tails.*` run each rule with a follower's state and a leader's, and `MembersAfterALoss.*` check the members. In `tests/faults/log_tails.py`, each of the seven cases that need no earlier release failed with 0.4.0's program.
+**Tests.** `Tails.*` run each rule with a follower's state and a leader's, and `MembersAfterALoss.*` check the members. In `tests/faults/log_tails.py`, seven cases failed with 0.4.0's program, and `second-attempt` with the first version of this rule.
 The old test of a deposed leader never got its call answered, so the write was allowed to take effect. The new ones demand "not executed" first.
 
 **A wrong guess.** One test was to send a refused cordon and a refused uncordon together. With its followers paused, the leader's disk never showed the cordon, so they are two cases.

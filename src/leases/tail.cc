@@ -23,6 +23,19 @@ bool may_have_been_allowed(const Tail::Name& mention, const std::vector<Principa
          (is_its_key && account->policy.allows(Right::kAdmin, mention.name));
 }
 
+// Adds the principals of `these` that `those` lack, or have with another key or policy.
+void add_differing(const std::vector<Principal>& these, const std::vector<Principal>& those,
+                   std::set<Bytes>& names) {
+  const auto essence = [](const Principal& one) {
+    return std::pair(is_suspended(one.credential) ? one.previous : one.credential,
+                     wire::encode(one.policy));
+  };
+  for (const Principal& one : these) {
+    const auto other = std::ranges::find(those, one.name, &Principal::name);
+    if (other == those.end() || essence(*other) != essence(one)) names.insert(one.name);
+  }
+}
+
 Limits lowest(Limits one, const Limits& other) {
   const auto lower = [&](auto... limit) {
     ((one.*limit = std::min(one.*limit, other.*limit)), ...);
@@ -81,11 +94,19 @@ Tail TailReader::tail() const {
   return tail;
 }
 
+Tail tail_of_snapshot(const std::vector<Cordon>& cordons, std::vector<Principal> accounts,
+                      const nopaxos::ClusterConfig& config) {
+  Tail tail{.doubted = config, .accounts = std::move(accounts), .is_snapshot = true};
+  for (const Cordon& cordon : cordons)
+    tail.names.push_back({cordon.name, kOperator, cordon.reason});
+  return tail;
+}
+
 std::vector<nopaxos::ClusterConfig> possible_configs(std::span<const Tail> tails) {
   const auto number = [](const Tail& tail) { return tail.saved.number; };
   std::vector configs{std::ranges::max_element(tails, {}, number)->saved};
   for (const Tail& tail : tails) {
-    if (tail.doubted && tail.doubted->number > configs.front().number) {
+    if (tail.doubted && (tail.is_snapshot || tail.doubted->number > configs.front().number)) {
       configs.push_back(*tail.doubted);
     }
   }
@@ -94,7 +115,12 @@ std::vector<nopaxos::ClusterConfig> possible_configs(std::span<const Tail> tails
 
 Holds holds_for(std::span<const Tail> tails, Serial serial) {
   std::set<Bytes> principals;
-  for (const Tail& tail : tails) principals.insert(tail.principals.begin(), tail.principals.end());
+  for (const Tail& tail : tails) {
+    principals.insert(tail.principals.begin(), tail.principals.end());
+    if (!tail.is_snapshot) continue;
+    add_differing(tail.accounts, tails.front().accounts, principals);
+    add_differing(tails.front().accounts, tail.accounts, principals);
+  }
   Holds holds{.principals = {principals.begin(), principals.end()},
               .serial = serial,
               .config = strictest(possible_configs(tails))};

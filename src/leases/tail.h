@@ -29,7 +29,10 @@ struct Tail {
   std::vector<Bytes> principals;
   nopaxos::ClusterConfig saved;                   // The latest that the log proves to be saved,
   std::optional<nopaxos::ClusterConfig> doubted;  // and the one after that.
-  std::vector<Principal> accounts;                // Of that state. Only its replica gives them.
+  std::vector<Principal> accounts;                // Of that state, if this is its replica's.
+  // An earlier attempt has replaced this log by a first snapshot, which no group has served from.
+  // So `names` are all of its cordons, and whatever differs in `accounts` counts as mentioned.
+  bool is_snapshot = false;
 };
 
 // Makes a Tail from a log's entries, in their order. It takes room for each mention only once.
@@ -48,6 +51,10 @@ class TailReader {
   std::optional<nopaxos::ClusterConfig> doubted_;
 };
 
+[[nodiscard]] Tail tail_of_snapshot(const std::vector<Cordon>& cordons,
+                                    std::vector<Principal> accounts,
+                                    const nopaxos::ClusterConfig& config);
+
 // What the first snapshot of the new history imposes. Its encoding is a format too.
 struct Holds {
   std::vector<Cordon> cordons;    // The operator's. Each has the reason that a tail gave, if any.
@@ -59,7 +66,7 @@ struct Holds {
 
 // The configurations that may have been the last to be saved. The first is known to be saved.
 [[nodiscard]] std::vector<nopaxos::ClusterConfig> possible_configs(std::span<const Tail> tails);
-// `tails` are of one history, and the first is that of the replica which makes the snapshot.
+// The first of `tails` is that of the replica which makes the snapshot.
 [[nodiscard]] Holds holds_for(std::span<const Tail> tails, Serial serial);
 
 }  // namespace tidelock::leases

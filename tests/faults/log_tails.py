@@ -72,10 +72,14 @@ def offer(desk: Machine) -> str:
     return str(need(within(40, lambda: "--confirm" in (said := desk.cli("accept-loss").stderr) and said), "no offer"))
 
 
+def confirm(desk: Machine) -> subprocess.CompletedProcess[str]:
+    return desk.cli("accept-loss", "--confirm", re.findall(r"--confirm (\w+)", offer(desk))[0])
+
+
 def accept_loss(desk: Machine) -> str:
     """Gives what the command lists, once the key of `desk` works again."""
     def attempt() -> subprocess.CompletedProcess[str] | None:
-        run = desk.cli("accept-loss", "--confirm", re.findall(r"--confirm (\w+)", offer(desk))[0])
+        run = confirm(desk)
         return run if run.returncode in (0, 4) else None
     listed = need(within(40, attempt), "the loss was not accepted").stderr
     desk.must("confirm-principal", "default")
@@ -238,6 +242,24 @@ def long_and_on_disk() -> None:
     verdict(not missing and shown.count(HELD) == len(names), f"{len(missing)} of {len(names)} cordons are missing")
 
 
+def second_attempt() -> None:
+    """The power fails again when only the source has entered the new history. The other disk with data lacks the cordon."""
+    site = Site(max_ttl="1s")
+    desk, name = site.desk, fresh_name()
+    behind, source, emptied = site.replicas
+    site.restart([behind])
+    behind.stop()
+    desk.must("cordon", name)
+    time.sleep(1)  # So the source knows that it is saved.
+    cut_power(site, [behind, source])
+    drop([source], [behind, emptied])
+    need(within(40, lambda: confirm(desk).returncode == 4), "the first attempt did not stop half way")
+    cut_power(site, site.replicas)
+    accept_loss(desk)
+    shown = desk.must("get", name, "--json")
+    verdict('"cordon' in shown, shown)
+
+
 def earlier_release() -> None:
     """Neither a replica nor a command of 0.4.0 knows of tails. But such a replica can read the first snapshot."""
     old = ROOT / "build-released-0.4.0/build/tidelock"
@@ -255,7 +277,7 @@ def earlier_release() -> None:
     survivor.program = BINARY
     survivor.start()
     old_desk = Machine(program=old).copy_from(desk)
-    run = old_desk.cli("accept-loss", "--confirm", re.findall(r"--confirm (\w+)", offer(old_desk))[0])
+    run = confirm(old_desk)
     ignored = run.returncode == 1 and survivor.says("accept-loss refused", 1)
     if not ignored:
         verdict(False, f"the old command exited {run.returncode} {last_line(run.stderr)}")
@@ -265,6 +287,6 @@ def earlier_release() -> None:
     verdict(refused and '"cordon' in shown, f"refused beside the old replica: {refused}; {shown}")
 
 
-{"follower": follower, "elsewhere": elsewhere, "removed-proxy": removed_proxy,
+{"follower": follower, "elsewhere": elsewhere, "removed-proxy": removed_proxy, "second-attempt": second_attempt,
  "refused-uncordon": lambda: deposed_leader(True), "refused-cordon": lambda: deposed_leader(False),
  "lowered-limit": lowered_limit, "long-and-on-disk": long_and_on_disk, "earlier-release": earlier_release}[sys.argv[1]]()

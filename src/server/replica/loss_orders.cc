@@ -108,7 +108,14 @@ void LossOrders::begin_history(const AcceptLoss& order) {
 void LossOrders::read_tail(Slot after) {
   const nopaxos::ReplicaStatus status = replica_.status();
   const bool is_executing = status.executed < status.standing.sync_point && !status.halted;
-  if (attempt_.is_source && (is_executing || status.rebuilding)) return;
+  const bool is_of_later_history = replica_.origin() > after;
+  if ((attempt_.is_source || is_of_later_history) && (is_executing || status.rebuilding)) return;
+  if (is_of_later_history) {
+    stop_machine_();
+    attempt_.tail = wire::encode(
+        leases::tail_of_snapshot(machine_.cordons(), machine_.principals(), machine_.config()));
+    return;
+  }
   if (!attempt_.reader) {
     attempt_.read = attempt_.is_source ? applied(status) : std::max(after, status.trimmed);
     attempt_.reader.emplace(replica_.saved_config());

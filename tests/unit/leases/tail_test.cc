@@ -177,6 +177,23 @@ TEST_P(Tails, OnlyTheLastConfigurationOfALogIsInDoubt) {
   EXPECT_EQ(service.machine.config().number, longer.number);
 }
 
+TEST_P(Tails, AnEarlierAttemptsSnapshotMentionsWhatDiffers) {
+  for (const Bytes name : {"revoked", "rotated", "same"}) add(name, Right::kRead);
+  std::vector tails{Tail{.saved = saved, .accounts = service.machine.principals()}};
+  ada.write(Administer{"revoked", Administer::Remove{}});
+  ada.write(Cordon{"saved-there"});
+  log_at_source(Administer{"rotated", Administer::Rotate{}});
+  source.read(after(saved, [](auto& limits) { limits.in_force.max_clients = 5000; }));
+  start_over();
+
+  const LeaseMachine& first = service.machine;
+  tails.push_back(tail_of_snapshot(first.cordons(), first.principals(), first.config()));
+  const Holds holds = holds_for(tails, 1);
+  EXPECT_THAT(holds.principals, ElementsAre("revoked", "rotated"));
+  EXPECT_EQ(holds.cordons.at(0).name, "saved-there");
+  EXPECT_EQ(logged_limits(holds.config).value().in_force.max_clients, 5000);
+}
+
 TEST_P(Tails, ATtlThatOnlyALaterCeilingAllowsCounts) {
   const Bytes request = wire::encode(Request(Write{{1}, {9}, {8}, Acquire{"printer", {1}, {1h}}}));
   EXPECT_EQ(service.machine.ttl_asked_by(request), 0s);

@@ -39,3 +39,10 @@ It deletes the record, its checksum of the machine and the inode, `--record-is-g
 - A script that runs `restore` or `accept-loss` where `init` ran needs one more command. Everywhere else it needed that already.
 - The operator's word can be false. Away from the record it could before. `set-limit` now says to write the value down, and a raise still reaches every disk first, so that a recovery can name it.
 - The commands of 0.4.0 still trust a record, which this release does not keep up. So a replica deletes the one beside its key when it starts, and so does a raise. One on a machine that does neither must be deleted by hand.
+
+## Tests
+
+`recoveries.py earlier-record` and `lost-raise` hold a lease of an hour through a recovery, beside a record that 0.4.0 made. With 0.4.0 each gets a second holder. With this release neither did, in 20 runs each.
+
+A first version of the fixture gave `shorten-wait` whatever `tidelock limits` showed after any restore. In a script whose backup had missed a raise, that gave two holders for 28 s.
+So a recovery script must not take that number from the recovered cluster. It has to be written down beforehand.

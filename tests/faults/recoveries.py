@@ -223,6 +223,11 @@ def lost_raise() -> None:
     keep_only(survivor, site)
     site.accept_loss()
     site.desk.must("shorten-wait", "--longest-ttl", "2s")
+    # Release 0.4.0 now makes a record of the longest TTL, on a word that is true.
+    (home.folder / "cluster.longest-ttl").unlink(missing_ok=True)
+    site.desk.program, record = release_0_4(), site.desk.folder / "cluster.longest-ttl"
+    need(within(40, lambda: site.desk.must("set-limit", "max_leases", 5000, "--record-is-gone") and record.exists()), "no record")
+    site.desk.program = BINARY
     site.desk.must("backup", FOLDER / "later")
     for machine in site.servers():
         machine.lose_power()

@@ -36,4 +36,7 @@ registrations fell back to a form without the host, and the C++ and Go clients c
   | `lost-sequencer` breaks it, by 10 ms | 2 | 1 |
   | `most-proxies-killed` is 10 s late | 8 | 7 |
 
-  My first guess was that the new keepers had caused those misses.
+  My first guess was that the new keepers had caused those misses. Each later change redraws the runs again. With the client's old modes deleted too, `frontend-half-cut-off` breaks P8a in 1 of 16 seeds, as at cef15f63,
+  and `large-datagrams-lost` in 1 of 64, against none. Those two were not traced.
+- **One expected failure no longer shows.** `Overload.AFleetSendsLittleMoreInAnOutageThoughItsFrontendsWereBusy` missed its bound in about one run of six, and now misses it in none of 100. The cause is not known.
+  The old keepers were never shed and never told `Crowded`, but no run has isolated that.

@@ -11,14 +11,14 @@
 #include "storage/posix/marker_file.h"
 #include "storage/storage.h"
 #include "support/simulated_disk.h"
-#ifdef GOLDEN_VERSION_2
+#if GOLDEN_VERSION >= 2
 #include "golden/version_2/samples.h"
 #endif
 
 namespace tidelock::storage {
 namespace {
 
-#ifdef GOLDEN_VERSION_2
+#if GOLDEN_VERSION >= 2
 constexpr Owner kGoldenOwner{.cluster = {0xB1B2B3}, .replica = 2, .identity = {0xC1C2C3}};
 
 Bytes snapshot_head() {
@@ -115,9 +115,9 @@ void expect_recovered_whole(const Bytes& recorded_disk) {
   nopaxos::Standing expected = golden::kStanding;
   expected.trust = nopaxos::Trust::kUnproven;  // There is no marker.
   EXPECT_TRUE(recovered.standing == expected) << storage.doubt();
-#ifdef GOLDEN_VERSION_2
+#if GOLDEN_VERSION >= 2
   EXPECT_EQ(recovered.vouchers, golden::kReached);
-  EXPECT_EQ(recovered.disk_version, nopaxos::kVersion2);
+  EXPECT_EQ(recovered.disk_version, nopaxos::ClusterVersion{GOLDEN_VERSION});
 #endif
   const std::vector log = sample_log();
   ASSERT_GE(recovered.entries.size(), log.size() - kSnapshotSlot.value);
@@ -139,7 +139,7 @@ TEST(Golden, TheJournalAndSnapshotAreRecoveredWhole) {
   expect_recovered_whole(golden::recorded("disk.bin", write_sample_disk));
 }
 
-#ifdef GOLDEN_VERSION_2
+#if GOLDEN_VERSION >= 2
 // Another version of LZ4 may compress to other bytes. So this disk is read, and not compared.
 TEST(Golden, ACompressedJournalAndSnapshotAreRecoveredWhole) {
   expect_recovered_whole(golden::recorded("disk-compressed.bin", [] {

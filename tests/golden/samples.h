@@ -53,7 +53,9 @@ inline constexpr leases::Limits kLimits{.max_ttl = 10min,
                                         .grants_from = 0ms};
 
 // How many alternatives the cluster version has in each variant of a request.
-#ifdef GOLDEN_VERSION_2
+#if GOLDEN_VERSION >= 3
+inline constexpr char kRequests = 16, kOperations = 21, kPrincipalChanges = 7;
+#elif GOLDEN_VERSION == 2
 inline constexpr char kRequests = 15, kOperations = 21, kPrincipalChanges = 7;
 #else
 inline constexpr char kRequests = 9, kOperations = 12, kPrincipalChanges = 5;
@@ -64,7 +66,7 @@ inline seal::Keyring sample_keyring() {
   const auto key = [](std::uint64_t first) {
     seal::Key words{};
     for (auto& word : words) word.value = first++;
-#ifdef GOLDEN_VERSION_2
+#if GOLDEN_VERSION >= 2
     words.back().value = 0x3176'7365'6c6f'7221;  // This marks a key that has roles.
 #endif
     return words;

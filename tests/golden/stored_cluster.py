@@ -1,12 +1,14 @@
 """A cluster that a release's program left at a power cut, and that program's backup of it.
 
-usage: stored_cluster.py RELEASE
+usage: stored_cluster.py RELEASE[-half-finalized]
 """
 
+import contextlib
 import errno
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -26,9 +28,12 @@ class StoredCluster(Configured):
     backup_holds = "55 leases, 2 principals"
     not_stored: tuple[str, ...] = ("*.log", "*.toml")
 
-    def start(self):
+    def launch(self):
         servers = [("replica", index) for index in range(5)] + [("sequencer", 0), ("sequencer", 1)]
-        processes = [self.spawn(role, str(index)) for role, index in servers]
+        return [self.spawn(role, str(index)) for role, index in servers]
+
+    def start(self):
+        processes = self.launch()
         eventually(lambda: self.status()["serving"])
         return processes
 
@@ -67,6 +72,9 @@ class StoredCluster(Configured):
         shutil.copytree(self.folder, stored, ignore=shutil.ignore_patterns(*self.not_stored))
         self.start()
         self.must("backup", stored / "backup")
+        self.pack(stored, facts)
+
+    def pack(self, stored, facts):
         (stored / "facts.json").write_text(json.dumps(facts))
         subprocess.run(["tar", "-cJf", self.archive, "-C", stored, "--exclude=home-*", *sorted(os.listdir(stored))], check=True)
         self.doCleanups()
@@ -76,9 +84,12 @@ class StoredCluster(Configured):
             super().setUp()
             self.record()
         super().setUp()
+        self.unpack(self.archive)
+
+    def unpack(self, archive):
         self.remove_disks()
         self.new_clusters_file = self.config.read_text()
-        subprocess.run(["tar", "-xf", self.archive, "--no-same-owner", "-C", self.folder], check=True)
+        subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", self.folder], check=True)
         self.facts = json.loads((self.folder / "facts.json").read_text())
         self.last_token = max(holder["token"] for name in self.facts["list"] for holder in name["holders"])
 
@@ -104,6 +115,37 @@ class StoredCluster(Configured):
     def test_it_starts_with_every_lease_token_handle_and_key(self):
         self.move_in()
         self.start()
+        self.assert_whole()
+
+    def kill_at_first_writes(self, victims):
+        """The first writes of a start are its election's promises and its lift. Each round lets more of them through."""
+        def last_write():
+            with contextlib.suppress(FileNotFoundError):
+                return max(file.stat().st_mtime_ns for file in self.folder.glob("replica-*/*"))
+
+        self.move_in()
+        servers = self.launch()
+        for writes in range(1, 7):
+            limit = time.monotonic() + 1  # A cluster that already serves may have nothing to write.
+            for _ in range(writes):
+                seen = last_write()
+                while last_write() == seen and time.monotonic() < limit:
+                    time.sleep(0.0002)
+            for index in victims:
+                servers[index].kill()
+            for index in victims:
+                servers[index].wait()
+                servers[index] = self.spawn("replica", str(index))
+        eventually(lambda: self.status()["serving"])
+        self.assert_whole()
+
+    def test_it_is_whole_if_a_majority_is_killed_as_it_starts(self):
+        self.kill_at_first_writes((0, 1, 2))
+
+    def test_it_is_whole_if_every_replica_is_killed_as_it_starts(self):
+        self.kill_at_first_writes(range(5))
+
+    def assert_whole(self):
         for command in ("list", "principals"):
             self.assert_includes(self.ask(command), self.facts[command])
         for handle in self.facts["handles"]:
@@ -112,6 +154,11 @@ class StoredCluster(Configured):
             self.ask("get", "job/1", "--key", key)
         self.assertIn("revoked", self.tidelock("get", "job/1", "--key", "leaked.key", "--timeout", "60s").stderr)
         self.assertGreater(self.ask("redeem", self.facts["ticket"])[0]["token"], self.last_token)
+        self.assert_serves_at_version_3()
+
+    def assert_serves_at_version_3(self):
+        if not os.environ.get("GOLDEN_RECORDS"):
+            eventually(lambda: json.loads(self.tidelock("upgrade", "status", "--json").stdout)["cluster_version"] == 3)
 
     def test_its_backup_is_restored(self):
         self.assertIn(self.backup_holds, self.must("check-backup", "backup"))
@@ -121,7 +168,8 @@ class StoredCluster(Configured):
         self.config.write_text(self.new_clusters_file)
         self.must("restore", "backup")
         self.start()
-        self.assert_includes(self.ask("principals"), self.facts["principals"], TIMELY | {"leases"})
+        self.assert_includes(self.ask("principals"), self.facts["principals"], TIMELY | {"leases", "waiters"})
+        self.assert_serves_at_version_3()
 
 
 class StoredClusterOfVersion2(StoredCluster):
@@ -146,8 +194,8 @@ class StoredClusterOfVersion2(StoredCluster):
                     raise
                 time.sleep(0.1)
 
-    def setUp(self) -> None:
-        super().setUp()
+    def unpack(self, archive: Path) -> None:
+        super().unpack(archive)
         self.config.write_text(self.config.read_text().replace(self.facts["markers"], str(self.markers)))
 
     def record(self) -> None:
@@ -201,6 +249,60 @@ class StoredClusterOfVersion2(StoredCluster):
         eventually(lambda: "in-service" in json.dumps(self.status()["proxies"]))
 
 
+class StoredClusterOfVersion3(StoredClusterOfVersion2):
+    """It also has a waiter, and a gang that waits."""
+
+    archive = HERE / "0.4.0/cluster.tar.xz"
+    backup_holds = "99 leases, 2 principals"
+    questions = [*StoredClusterOfVersion2.questions, ("gang", "second-gang")]
+
+    def observe(self) -> dict[str, object]:
+        job = self.acquire("second-gang")["handle"]
+        for name, words in (("job/0", ("acquire", "job/0", "--ttl", "10m")), ("machine/1", ("acquire-gang", job, "machine/1"))):
+            waiter = self.spawn(*words, "--wait", "1h")
+            eventually(lambda name=name: self.ask("get", name)[0]["waiter_count"])
+            waiter.kill()
+        return super().observe()
+
+
+class HalfFinalized:
+    """Release 0.4.0 took over the `earlier` cluster. Its `finalize` reached three disks of five before a power cut."""
+
+    def record(self) -> None:
+        self.unpack(self.earlier)
+        self.move_in()
+        servers = self.start()
+        self.must("wait-healthy")
+        leader = self.status()["leader"]
+        lagging = [f"replica-{index}" for index in range(5) if index != leader][:2]
+        stored = self.folder / "stored"
+        for process in servers:
+            process.send_signal(signal.SIGSTOP)
+        time.sleep(0.5)
+        for disk in lagging:
+            shutil.copytree(self.folder / disk, stored / disk)
+        for process in servers:
+            process.send_signal(signal.SIGCONT)
+        self.must("wait-healthy")
+        self.must("upgrade", "finalize")
+        for process in servers:
+            process.kill()
+            process.wait()
+        shutil.copytree(self.folder, stored, dirs_exist_ok=True, ignore=shutil.ignore_patterns("stored", *lagging, *self.not_stored))
+        self.pack(stored, self.facts | {"markers": str(self.markers)})
+
+
+class HalfFinalizedFromVersion1(HalfFinalized, StoredCluster):
+    earlier = StoredCluster.archive
+    archive = HERE / "0.4.0/half-finalized-from-0.2.0.tar.xz"
+
+
+class HalfFinalizedFromVersion2(HalfFinalized, StoredClusterOfVersion2):
+    earlier = StoredClusterOfVersion2.archive
+    archive = HERE / "0.4.0/half-finalized-from-0.3.0.tar.xz"
+
+
 if __name__ == "__main__":
-    cases = {"0.2.0": StoredCluster, "0.3.0": StoredClusterOfVersion2}
+    cases = {"0.2.0": StoredCluster, "0.3.0": StoredClusterOfVersion2, "0.4.0": StoredClusterOfVersion3,
+             "0.2.0-half-finalized": HalfFinalizedFromVersion1, "0.3.0-half-finalized": HalfFinalizedFromVersion2}
     unittest.main(defaultTest=cases[sys.argv.pop(1)].__name__)

@@ -8,16 +8,16 @@
 #include "golden/golden.h"
 #include "leases/machine/lease_machine.h"
 #include "storage/checksum.h"
-#ifdef GOLDEN_VERSION_2
+#if GOLDEN_VERSION >= 2
 #include "golden/version_2/version_notes.h"
 #endif
 
 namespace tidelock::leases {
 
-#ifndef GOLDEN_VERSION_2
+#if GOLDEN_VERSION == 1
 // Cluster version 1 has no logged configuration, dates or fingerprints.
 struct VersionNotes {
-  void found(LeaseMachine& /*machine*/, const Limits& /*limits*/) {}
+  void found(LeaseMachine& /*machine*/, const Limits& /*limits*/, std::uint32_t /*version*/) {}
   void before_slot(LeaseMachine& /*machine*/, Duration /*clock*/) {}
   void after_slot(LeaseMachine& /*machine*/) {}
   void checkpoint(LeaseMachine& /*machine*/, std::string& /*text*/) {}
@@ -43,8 +43,9 @@ class Transcript {
     bool any_wording = false;
   };
 
-  Transcript(const Limits& limits, Machine mode) : limits_(limits), mode_(mode) {
-    notes_.found(machine_.emplace(limits), limits);
+  Transcript(const Limits& limits, Machine mode, std::uint32_t first_version = GOLDEN_VERSION)
+      : limits_(limits), mode_(mode) {
+    notes_.found(machine_.emplace(limits), limits, first_version);
   }
 
   Duration between_requests = 10us;

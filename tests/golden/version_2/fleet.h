@@ -1,4 +1,4 @@
-// Random clients that use every request of cluster version 2, rightly and wrongly.
+// Random clients that use every request of their cluster version, rightly and wrongly.
 #pragma once
 
 #include <deque>
@@ -108,6 +108,9 @@ class Fleet : Dice {
     const Condition held = one_in(3) ? Condition{name(), lease().token} : pick(held_);
     const std::optional victim = one_in(2) ? std::optional(held.token) : std::nullopt;
     if (what < 96) return Revoke{held.name, victim};
+#if GOLDEN_VERSION >= 3
+    if (one_in(10)) return Preempt{{held.name, secret(), terms(), up_to(6000)}, kNoNewVictim};
+#endif
     return Preempt{{held.name, secret(), terms(), up_to(6000)}, victim};
   }
 
@@ -208,6 +211,7 @@ class Fleet : Dice {
     if (!std::holds_alternative<Queued>(result) && !std::holds_alternative<AdoptionPending>(result))
       return;
     relay.operation = Confirm{places_.back()};
+    if (GOLDEN_VERSION >= 3 && one_in(3)) relay.key->salt = {};
     if (one_in(5)) relay.operation = Release{places_.back()};
     if (!std::holds_alternative<Queued>(result)) relay.operation = Adopt{passing_.back(), secret()};
     learn(relay.operation, write(pick(clients_), relay));
@@ -335,6 +339,9 @@ class Fleet : Dice {
 
   void read() {
     const Transcript::Client& client = one_in(3) ? admin_ : pick(clients_);
+#if GOLDEN_VERSION >= 3
+    if (one_in(20)) ask(client, ListOlderActions{below(last_action_ + 1)});
+#endif
     const Condition held = pick(held_);
     const std::array<Request, 10> reads{
         Get{name()},

@@ -1,49 +1,10 @@
-// Long random logs of every request of cluster version 2, through changes of limits, an upgrade and
-// losses. They pin results that no story was written for.
-#include "golden/version_2/fleet.h"
+// Long random logs of every request from cluster version 2 on, through changes of limits, an
+// upgrade and losses. They pin results that no story was written for.
+#include "golden/version_2/random_logs.h"
 #include "golden/version_2/samples.h"
 
 namespace tidelock::leases {
 namespace {
-
-constexpr Limits kCramped{.max_ttl = 4s,
-                          .max_wait = 5s,
-                          .confirm_within = 300ms,
-                          .client_idle = 12s,
-                          .max_leases = 45,
-                          .max_waiters = 16,
-                          .max_clients = 16,
-                          .max_results = 400,
-                          .result_reserve_bytes = 64,
-                          .max_changes = 100};
-constexpr Limits kRoomy{.max_ttl = 4s,
-                        .max_wait = 40s,
-                        .confirm_within = 500ms,
-                        .client_idle = 30s,
-                        .max_leases = 600,
-                        .max_waiters = 400,
-                        .max_clients = 100,
-                        .max_results = 10'000,
-                        .result_reserve_bytes = 2048,
-                        .max_changes = 200};
-
-void change_limits(Transcript& log, const Limits& limits) {
-  nopaxos::ClusterConfig next = log.machine().config();
-  LoggedLimits logged = log.machine().limits();
-  logged.in_force = limits;
-  logged.ttl_ceiling = std::max(logged.ttl_ceiling, limits.max_ttl);
-  next.limits = wire::encode(logged);
-  ++next.number;
-  log.machine().configure(next);
-}
-
-void run_rounds(Transcript& log, Fleet& fleet, int rounds, std::string_view title) {
-  log.notes().hash_state_every(50);
-  for (; rounds > 0; --rounds) {
-    fleet.act(10'000);
-    log.checkpoint(title);
-  }
-}
 
 TEST_P(GoldenLog, AFleetSendsEveryRequestAndGetsEveryResult) {
   Transcript log(kRoomy, GetParam());
@@ -56,7 +17,10 @@ TEST_P(GoldenLog, AFleetSendsEveryRequestAndGetsEveryResult) {
   EXPECT_EQ(std::ssize(fleet.seen().operations), golden::kOperations);
   EXPECT_EQ(fleet.seen().results.size(), 34U);
   EXPECT_EQ(fleet.seen().failures.size(), 9U);
-  EXPECT_EQ(fleet.seen().gang_stages.size(), 7U);
+  // From version 3 on, a gang joins each line as its names arrive.
+  const bool joins_late = GOLDEN_VERSION == 2;
+  EXPECT_EQ(fleet.seen().gang_stages.contains(std::size_t(GangStage::kJoining)), joins_late);
+  EXPECT_EQ(fleet.seen().gang_stages.size(), joins_late ? 7U : 6U);
 }
 
 TEST_P(GoldenLog, AFleetInTightTablesMeetsDeadlinesExactly) {
@@ -99,7 +63,7 @@ TEST_P(GoldenLog, AFleetLivesThroughAnUpgradeAndNewLimitsAndMembers) {
   Fleet fleet(log, {});
   fleet.act(3000);
   log.checkpoint("version 1");
-  log.machine().configure(at_version_2(first_config(first)));
+  log.machine().configure(at_version(GOLDEN_VERSION, first_config(first)));
   fleet.act(200);
   log.checkpoint("finalized");
   for (const Limits& limits :

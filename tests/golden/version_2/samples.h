@@ -18,7 +18,8 @@ inline nopaxos::MemberList sample_members() {
 }
 
 inline nopaxos::ClusterConfig sample_config() {
-  return {.version = 2, .number = {86}, .members = sample_members(), .limits = "limits"};
+  return {
+      .version = GOLDEN_VERSION, .number = {86}, .members = sample_members(), .limits = "limits"};
 }
 
 }  // namespace tidelock::golden

@@ -1,4 +1,4 @@
-// What a Transcript adds at cluster version 2: the log has a configuration and dates, and the
+// What a Transcript adds from cluster version 2 on: the log has a configuration and dates, and the
 // replicas compare fingerprints. A replica stops if its fingerprint differs from the majority's.
 #pragma once
 
@@ -14,18 +14,21 @@
 namespace tidelock::leases {
 
 // The product's own functions make configurations of its latest version, which will move on.
-inline nopaxos::ClusterConfig at_version_2(nopaxos::ClusterConfig config) {
-  config.version = nopaxos::kVersion2;
+inline nopaxos::ClusterConfig at_version(nopaxos::ClusterVersion version,
+                                         nopaxos::ClusterConfig config) {
+  config.version = version;
   return config;
 }
 
 class VersionNotes {
  public:
+  static constexpr WallTime kFirstDate{1'800'000'000s};
+
   // Hashes the whole state after every `slots` slots, and not only at checkpoints.
   void hash_state_every(std::uint64_t slots) { slots_between_hashes_ = slots; }
 
-  void found(LeaseMachine& machine, const Limits& limits) {
-    machine.configure(at_version_2(founding_config(limits)));
+  void found(LeaseMachine& machine, const Limits& limits, nopaxos::ClusterVersion version) {
+    machine.configure(at_version(version, founding_config(limits)));
     add(states_, machine.fingerprint());
   }
 
@@ -54,8 +57,6 @@ class VersionNotes {
   }
 
  private:
-  static constexpr WallTime kFirstDate{1'800'000'000s};
-
   static std::int64_t period_of(const LeaseMachine& machine) {
     return machine.census().lease_time / 1s;
   }

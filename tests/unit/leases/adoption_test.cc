@@ -1,11 +1,11 @@
 // HandOff and Adopt.
 #include "leases/versions.h"
-#include "unit/leases/version_2.h"
+#include "unit/leases/reloaded_story.h"
 
 namespace tidelock::leases {
 namespace {
 
-class Adoption : public Version2Story {
+class Adoption : public ReloadedStory {
  protected:
   static constexpr Secret kNew{1'000'000};
 
@@ -28,7 +28,7 @@ class Adoption : public Version2Story {
   Beat beat_;
 };
 
-TEST_F(Story, NoneOfTheSchedulersOperationsRunsBeforeTheUpgradeIsFinalized) {
+TEST_F(OldLog, NoneOfTheSchedulersOperationsRunsBeforeTheUpgradeIsFinalized) {
   const Handle lease = ada.hold("a");
   for (const Operation& operation : std::vector<Operation>{
            HandOff{lease}, Adopt{lease}, SetValue{lease}, Cordon{"a"}, Uncordon{"a"},

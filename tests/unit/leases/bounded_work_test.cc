@@ -52,13 +52,13 @@ TEST_F(BoundedWork, ARequestClearsOnlyAFewExpiredSharersButCountsNone) {
   EXPECT_TRUE(is<GrantedAll>(bob.write(all)));
 }
 
-TEST_F(BoundedWork, RevokingManySharersStopsAllAtOnceAndTellsTheWatchersSoon) {
+TEST_F(BoundedWork, RevokingManySharersStopsAllAndTellsTheWatchersAtOnce) {
   fill(1, kShared - 1, 1h);
   const Handle last = ada.hold("shared/0", {1h, kShared});
   const auto revision = [&] { return as<Changes>(service.send(Watch{})).through.value; };
   EXPECT_EQ(as<Revoked>(bob.write(Revoke{"shared/0"})).holders, kShared);
   EXPECT_EQ(reason(ada.write(Renew{last})), Reason::kRevoked);
-  EXPECT_LT(revision(), kShared + Lines::kStepsAtOnce);
+  EXPECT_EQ(revision(), 2 * kShared);
 
   ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
   service.pass(1s);

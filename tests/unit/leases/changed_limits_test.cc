@@ -8,7 +8,7 @@ namespace {
 
 class ChangedLimits : public Story {
  protected:
-  ChangedLimits() { set({}); }
+  ChangedLimits() : Story(nopaxos::kVersion1) { set({}); }
 
   void set(const Limits& limits) { service.machine.configure(first_config(limits)); }
 
@@ -104,7 +104,7 @@ std::vector<std::uint64_t> fingerprints_during(Service& service, Duration time) 
 }
 
 TEST(RunningFingerprints, BeginWithVersion2AndAgreeAfterARestore) {
-  Service original;
+  Service original({}, nopaxos::kVersion1);
   User(original).hold("a", {1min});
   EXPECT_THAT(fingerprints_during(original, 3s), IsEmpty());
   original.machine.configure(first_config({}));
@@ -121,8 +121,7 @@ TEST(RunningFingerprints, BeginWithVersion2AndAgreeAfterARestore) {
 TEST(RunningFingerprints, FindOneWrongRowInATableThatTakesSeveralSeconds) {
   constexpr int kLeases = 60'000;
   const auto run = [](int wrong_row) {
-    Service service;
-    service.machine.configure(first_config({.max_changes = 1}));
+    Service service({.max_changes = 1});
     User user(service);
     for (int i = 0; i <= kLeases; ++i) user.hold(std::to_string(i), {i == wrong_row ? 2min : 1min});
     return fingerprints_during(service, 4s);
@@ -143,8 +142,9 @@ TEST(RunningFingerprints, AgreeThroughRandomChangesOfEveryLimitAndRestores) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     SCOPED_TRACE(seed);
     RandomOperations random(seed, 30);
-    Service original;
-    Service copy({.max_leases = 1, .max_clients = 1, .max_changes = 1});
+    // Their files differ, so both begin with no entry.
+    Service original({}, nopaxos::kVersion1);
+    Service copy({.max_leases = 1, .max_clients = 1, .max_changes = 1}, nopaxos::kVersion1);
     ClientId newest{1};
     int compared = 0;
     for (std::uint64_t step = 0; step < 5000; ++step) {
@@ -179,7 +179,7 @@ TEST(RunningFingerprints, AgreeThroughRandomChangesOfEveryLimitAndRestores) {
 
 // The previous release cannot decode the request, and its frontends log an empty body instead.
 TEST(Versions, ANewRequestHasNoEffectUntilTheUpgradeIsFinalized) {
-  Service service;
+  Service service({}, nopaxos::kVersion1);
   User user(service);
   service.pass(1s);
   const std::uint64_t before = service.machine.fingerprint();
@@ -193,7 +193,7 @@ TEST(Versions, ANewRequestHasNoEffectUntilTheUpgradeIsFinalized) {
 
 TEST(Versions, AWriteThatALimitOfVersion1RefusedNeverRuns) {
   Limits limits{.max_ttl = 1min, .max_wait = 1min};
-  Service service(limits);
+  Service service(limits, nopaxos::kVersion1);
   User early(service);
   const Write too_long{early.id, {7}, {}, Acquire{"a", {1}, {1h}}};
   const Write too_patient{early.id, {8}, {}, Acquire{"b", {2}, {1s}, 1h}};

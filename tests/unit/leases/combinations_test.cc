@@ -6,7 +6,7 @@
 #include <set>
 
 #include "leases/gang_names.h"
-#include "unit/leases/version_2.h"
+#include "unit/leases/reloaded_story.h"
 
 namespace tidelock::leases {
 namespace {
@@ -24,7 +24,6 @@ struct Stake {
 class Melee {
  public:
   explicit Melee(unsigned seed) : random_(seed) {
-    service.machine.configure(first_config(support::with_long_leases({})));
     for (int i = 0; i < 3; ++i) users_.emplace_back(service);
     const Administer add{"other", Administer::Add{{{{Right::kAdmin, ""}}}, fresh_serial(1, 1)}};
     const nopaxos::Credential other = as<Principal>(write(add)).credential;

@@ -128,14 +128,16 @@ TEST_F(DeadWaiters, ACallThatIsRefusedForAnotherNameDoesNotEndASkippedPlace) {
   EXPECT_TRUE(is<Granted>(bob.write(Confirm{place})));
 }
 
-TEST_F(DeadWaiters, ClearingALineEndsThePlacesOfTheLongestSilentFirstAndNoLease) {
+TEST_F(DeadWaiters, ClearingALineEndsTheOldestPlacesFirstAndNoLease) {
   const Handle lease = ada.hold("leader", {1h});
+  const Handle oldest = cat.queue("leader");
+  queue_and_die(39);
   const Handle live = bob.queue("leader");
-  queue_and_die(40);
   service.pass(1s);
-  bob.write(Confirm{live});
+  cat.write(Confirm{oldest});
 
   EXPECT_THAT(as<LineCleared>(cat.write(ClearLine{"leader"})), testing::FieldsAre(32, 9));
+  EXPECT_EQ(reason(cat.write(Confirm{oldest})), Reason::kGone);
   EXPECT_TRUE(is<Queued>(bob.write(Confirm{live})));
   EXPECT_THAT(as<LineCleared>(cat.write(ClearLine{"leader"})), testing::FieldsAre(9, 0));
   EXPECT_EQ(reason(bob.write(Confirm{live})), Reason::kGone);

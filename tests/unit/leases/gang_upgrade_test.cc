@@ -15,8 +15,7 @@ void configure(Service& service, nopaxos::ClusterVersion version) {
 
 TEST(GangsAtVersion2, OverlappingOnesAreGrantedInTheOrderOfTheirLastParts) {
   using enum GangStage;
-  Service service;
-  configure(service, nopaxos::kVersion2);
+  Service service({}, nopaxos::kVersion2);
   User ada(service);
   std::mt19937 random(1);
   std::deque<Job> jobs;
@@ -51,8 +50,7 @@ TEST(GangsInAnUpgrade, AreGrantedInTheirOrderWhereverItMeetsThem) {
   using enum GangStage;
   for (Millis pause = 0ms; pause <= 14ms; pause += 2ms) {
     SCOPED_TRACE(pause.count());
-    Service service;
-    configure(service, nopaxos::kVersion2);
+    Service service({}, nopaxos::kVersion2);
     User ada(service);
     std::deque<Job> jobs;
     for (int i = 0; i < 5; ++i) jobs.emplace_back(ada, fmt::format("job/{}", i), machines(1000));

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "leases/gang_names.h"
-#include "unit/leases/version_2.h"
+#include "unit/leases/reloaded_story.h"
 
 namespace tidelock::leases {
 
@@ -39,7 +39,7 @@ struct Job {
   GangPlan plan;
 };
 
-class Gangs : public Version2Story {
+class Gangs : public ReloadedStory {
  protected:
   using enum GangStage;
   using Members = std::map<Bytes, Token>;

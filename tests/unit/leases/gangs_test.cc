@@ -340,7 +340,7 @@ TEST_F(Gangs, TheLongestNamesFitTheirRequestsAndAnswers) {
   EXPECT_EQ(win(job, Bytes(kMaxName, 'j')).size(), 300);
 }
 
-TEST_F(Story, GangsNeedTheUpgradeToBeFinalized) {
+TEST_F(OldLog, GangsNeedTheUpgradeToBeFinalized) {
   EXPECT_TRUE(needs_finalize(as<Failed>(Job(ada, "job", {"a"}).begin(0ms))));
 }
 

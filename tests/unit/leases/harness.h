@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "leases/logged_limits.h"
 #include "leases/machine/lease_machine.h"
 #include "leases/operations.h"
 #include "support/long_leases.h"
@@ -60,7 +61,14 @@ struct Outputs : nopaxos::OutputSink {
 
 class Service {
  public:
-  explicit Service(const Limits& limits = {}) : machine(support::with_long_leases(limits)) {
+  explicit Service(const Limits& limits = {},
+                   nopaxos::ClusterVersion version = nopaxos::kLatestVersion)
+      : machine(support::with_long_leases(limits)) {
+    if (version > nopaxos::kVersion1) {
+      nopaxos::ClusterConfig config = first_config(support::with_long_leases(limits));
+      config.version = version;
+      machine.configure(config);
+    }
     machine.begin_session();
     tick_at(clock);
   }
@@ -133,11 +141,21 @@ class User {
 };
 
 class Story : public testing::Test {
+ public:
+  explicit Story(nopaxos::ClusterVersion version = nopaxos::kLatestVersion)
+      : service({}, version) {}
+
  protected:
   Service service;
   User ada{service};
   User bob{service};
   User cat{service};
+};
+
+// The start of a log that release 0.2.0 wrote, which a later release replays before it serves.
+class OldLog : public Story {
+ protected:
+  OldLog() : Story(nopaxos::kVersion1) {}
 };
 
 inline Bytes snapshot_of(LeaseMachine& machine) {

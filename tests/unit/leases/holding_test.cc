@@ -164,7 +164,8 @@ TEST_F(Holding, RevokingOneTokenSparesTheOtherSharers) {
 
 TEST_F(Holding, TicksAloneReclaimWhatHasExpired) {
   for (int i = 0; i < 1000; ++i) ada.hold(std::to_string(i), {100ms});
-  service.pass(100ms);
+  service.pass(100ms - 1us);
+  service.pass(1us);  // The sweep is paced by lease time, so it has hardly begun.
   EXPECT_GT(service.machine.census().leases, 500U) << "one patrol is bounded";
   EXPECT_EQ(service.get("999").holder_count, 0U);
 

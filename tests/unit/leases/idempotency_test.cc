@@ -49,7 +49,7 @@ class Relayed : public Story {
   }
 };
 
-TEST_F(Story, ARelayIsRefusedUntilTheUpgradeIsFinalized) {
+TEST_F(OldLog, ARelayIsRefusedUntilTheUpgradeIsFinalized) {
   EXPECT_TRUE(
       needs_finalize(as<Failed>(ada.write(Relay{Acquire{"a", {1}, {1s}}, key_numbered(1)}))));
   EXPECT_EQ(service.get("a").holder_count, 0);
@@ -65,7 +65,6 @@ TEST_F(Relayed, AcquiresOfOneClientAreSeparateContenders) {
 
 TEST_F(Relayed, AKeyedWaitGoesOnThroughThePauseOfANewCluster) {
   Service paused({.grants_from = 1s});
-  paused.machine.configure(first_config(support::with_long_leases({})));
   User user(paused);
   const Relay waits{Acquire{"a", {1}, {10s}, 1min}, key_numbered(1)};
   const Relay tries{Acquire{"b", {1}, {10s}}, key_numbered(2)};
@@ -81,7 +80,6 @@ TEST_F(Relayed, AKeyedWaitGoesOnThroughThePauseOfANewCluster) {
 // Two attempts have different salts only if their principal's key was rotated between them.
 TEST_F(Relayed, AReceiptHasTheSaltOfTheAttemptThatRan) {
   Service paused({.grants_from = 1s});
-  paused.machine.configure(first_config(support::with_long_leases({})));
   User user(paused);
   Relay waits{Acquire{"a", {1}, {10s}, 1min}, key_numbered(1)};
   ASSERT_EQ(recorded_as<Failed>(user.write(waits)).reason, Reason::kFull);

@@ -16,9 +16,7 @@ SeatMask mask_of(std::initializer_list<Seat> seats) {
 
 class KeepAlives : public testing::Test {
  protected:
-  explicit KeepAlives(const Limits& limits = {}) : service(limits) {
-    service.machine.configure(first_config(support::with_long_leases(limits)));
-  }
+  explicit KeepAlives(const Limits& limits = {}) : service(limits) {}
 
   // Fills in the client and the next beat.
   KeepAlive next(const User& user, KeepAlive request) {
@@ -282,7 +280,7 @@ TEST_F(KeepAlives, TheLargestFitsADatagramAndALargerOneIsRefused) {
 }
 
 TEST(KeepAlivesBeforeFinalize, ChangeNothing) {
-  Service service;
+  Service service({}, nopaxos::kVersion1);
   User ada(service);
   const Handle lease = ada.hold("a");
   service.pass(400ms);

@@ -10,8 +10,6 @@ namespace tidelock::leases {
 namespace {
 
 struct LargeState : Story {
-  LargeState() { service.machine.configure(first_config(support::with_long_leases({}))); }
-
   // Sixteen at a time, since a test's requests are slow.
   void hold_all(User& user, int first, int end, const Terms& terms) {
     for (; first < end; first += kMaxMembers) {

@@ -93,7 +93,8 @@ TEST_F(Bounds, ListPagesThroughAPrefixInOrderWhateverTheSizes) {
 TEST_F(Bounds, ListCrossesExpiredNamesInBoundedSteps) {
   for (int i = 0; i < 2000; ++i) ada.hold(fmt::format("dead/{}", i), {100ms});
   ada.hold("live");
-  service.pass(100ms);
+  service.pass(100ms - 1us);
+  service.pass(1us);  // The sweep is paced by lease time, so it has hardly begun.
 
   EXPECT_THAT(as<Page>(service.send(List{})).leases, IsEmpty());
   EXPECT_THAT(list_all(service, ""), ElementsAre("live"));

@@ -238,7 +238,6 @@ TEST(Model, AgreesWithTheMachineOnRandomHistories) {
     RandomOperations random(seed, 1 + seed % 6);
     Service service;
     const bool keeps_alive = seed > 60;
-    if (keeps_alive) service.machine.configure(first_config(support::with_long_leases({})));
     std::vector<User> users;
     while (users.size() < 8) users.emplace_back(service);
     Model model;

@@ -17,7 +17,6 @@ class Access : public testing::Test {
     return administer(name, Add{std::move(policy)}).credential;
   }
   static Policy holder(Quota quota = {}) { return {{{Right::kHold, "jobs/"}}, quota}; }
-  void finalize() { service.machine.configure(first_config(support::with_long_leases({}))); }
 
   Service service;
   User root{service, kOperator};
@@ -176,9 +175,6 @@ TEST_F(Access, AHandleIsRenewedThoughItsPrincipalIsFarBeyondItsQuotaOfClients) {
 }
 
 TEST_F(Access, ScriptsThatKeepBeingKilledLeaveRoomForTheNextGuest) {
-  finalize();
-  const Limits limits = support::with_long_leases({});
-  service.machine.configure(upgraded_config(first_config(limits), limits));
   const auto key = add("runners", holder({.clients = 1}));
   const Handle lease = User(service, key).hold("jobs/1");
   for (std::size_t killed = 0; killed < 3 * std::size_t{kHoldersReserve}; ++killed) {
@@ -192,7 +188,6 @@ TEST_F(Access, ScriptsThatKeepBeingKilledLeaveRoomForTheNextGuest) {
 }
 
 TEST_F(Access, AHandleIsRenewedThoughOtherPrincipalsHaveAllTheGuests) {
-  finalize();
   const auto add_holder = [&](const std::string& name) {
     const auto key = add(name, holder({.clients = 1}));
     const Handle lease = User(service, key).hold("jobs/" + name);
@@ -215,7 +210,6 @@ TEST_F(Access, AHandleIsRenewedThoughOtherPrincipalsHaveAllTheGuests) {
 }
 
 TEST_F(Access, RegistrationsThatNobodyUsesFillAQuotaOnlyForAMoment) {
-  finalize();
   const auto key = add("runners", holder({.clients = 3}));
   const auto enroll = [&] { return service.send(Register{}, {{++service.last_unique}, key}); };
   User ada(service, key);
@@ -230,7 +224,6 @@ TEST_F(Access, RegistrationsThatNobodyUsesFillAQuotaOnlyForAMoment) {
 }
 
 TEST_F(Access, AnEditChangesOnlyWhatItNamesWhateverHasChangedSinceTheRead) {
-  finalize();
   const Principal seen = administer("runners", Add{holder()});
   Policy later = holder({.clients = 5, .leases = 6});
   later.permits.push_back({Right::kRead, "new/"});

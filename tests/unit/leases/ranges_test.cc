@@ -10,9 +10,7 @@ namespace {
 
 class Ranges : public Story {
  protected:
-  void finalize() {
-    service.machine.configure(first_config(support::with_long_leases(kNewClusterLimits)));
-  }
+  using Story::Story;
 
   std::vector<Piece> fetch(const Query& query, std::uint32_t most, nopaxos::Caller caller) {
     std::vector<Bytes> encoded;
@@ -41,7 +39,6 @@ class Ranges : public Story {
 };
 
 TEST_F(Ranges, TheLargestRecordsFitTheirPieces) {
-  finalize();
   for (const char letter : {'a', 'b', 'c', 'd'}) {
     ada.hold(Bytes(kMaxName, letter), {1h, kShared, Bytes(kMaxValue, 'v')});
     ada.write(Cordon{Bytes(kMaxName, letter), Bytes(kMaxReason, 'r')});
@@ -53,7 +50,6 @@ TEST_F(Ranges, TheLargestRecordsFitTheirPieces) {
 }
 
 TEST_F(Ranges, TheHoldersOfANameSpanPiecesInTheOrderOfTheirTokens) {
-  finalize();
   std::vector<Token> held;
   for (int i = 0; i < 100; ++i) {
     held.push_back(User(service).hold("pool", {1h, kShared, Bytes(100, 'v')}).token);
@@ -73,7 +69,6 @@ TEST_F(Ranges, TheHoldersOfANameSpanPiecesInTheOrderOfTheirTokens) {
 }
 
 TEST_F(Ranges, NamesAreThoseOfAList) {
-  finalize();
   ada.hold("m/expired", {100ms});
   const Token oldest = ada.hold("m/shared", {1h, kShared, "first"}).token;
   bob.hold("m/shared", {1h, kShared});
@@ -91,10 +86,8 @@ TEST_F(Ranges, NamesAreThoseOfAList) {
   EXPECT_EQ(read_all({Subject::kNames, "m/", "m/shared"}).size(), 1);
 }
 
-TEST_F(Ranges, AFetchIsRefusedBeforeTheUpgradeWithoutTheRightAndBeyondTheHistory) {
+TEST_F(Ranges, AFetchIsRefusedWithoutTheRightAndBeyondTheHistory) {
   const User stranger(service, credential_of(1, 0));
-  EXPECT_THAT(fetch(ReadRange{}, 1, ada.caller), IsEmpty());
-  finalize();
   ada.write(Administer{"default", Administer::Amend{{{{.prefix = "own/"}}}}});
   EXPECT_EQ(fetch(ReadRange{.prefix = "own/1"}, 1, stranger.caller).size(), 1);
   EXPECT_THAT(fetch(ReadRange{.prefix = "own"}, 1, stranger.caller), IsEmpty());
@@ -103,9 +96,14 @@ TEST_F(Ranges, AFetchIsRefusedBeforeTheUpgradeWithoutTheRightAndBeyondTheHistory
   EXPECT_THAT(fetch(ReadRange{.after = position_of({9})}, 1, ada.caller), IsEmpty());
 }
 
-TEST_F(Ranges, ChangesOfBothVersionsSurviveASnapshot) {
+class RangesOfAnOldLog : public Ranges {
+ protected:
+  RangesOfAnOldLog() : Ranges(nopaxos::kVersion1) {}
+};
+
+TEST_F(RangesOfAnOldLog, ChangesOfBothVersionsSurviveASnapshot) {
   ada.hold("old", {1h, 7});
-  finalize();
+  service.machine.configure(first_config(support::with_long_leases({})));
   ada.hold("new", {1h, 7});
   const std::uint64_t fingerprint = service.machine.fingerprint();
   ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
@@ -119,7 +117,6 @@ TEST_F(Ranges, ChangesOfBothVersionsSurviveASnapshot) {
 
 // Repeated reads give the runs of the history their indexes.
 TEST_F(Ranges, NarrowPrefixesGetTheirChangesInOrderHoweverOftenTheHistoryIsRead) {
-  finalize();
   for (int i = 0; i < 10'000; ++i)
     ada.release(ada.hold(fmt::format("machine/{:04}", i * 7 % 5000)));
   for (int round = 0; round < 12; ++round) {
@@ -135,7 +132,6 @@ TEST_F(Ranges, NarrowPrefixesGetTheirChangesInOrderHoweverOftenTheHistoryIsRead)
 TEST(RestoredHistory, EndsALongReadWhereTheOriginalDoes) {
   const Limits limits = support::with_long_leases({.max_changes = 2000});
   Service service(limits);
-  service.machine.configure(first_config(limits));
   User ada(service);
   for (int i = 0; i < 1050; ++i) ada.release(ada.hold("machines/a"));
   const ReadRange range{Subject::kChanges, "machines/b", position_of({100})};

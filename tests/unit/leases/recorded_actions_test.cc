@@ -1,11 +1,11 @@
 // H1 and H2: the record has each of an operator's actions, whole, and with its true actor.
 #include "unit/leases/finalizing.h"
-#include "unit/leases/version_2.h"
+#include "unit/leases/reloaded_story.h"
 
 namespace tidelock::leases {
 namespace {
 
-class RecordedActions : public Version2Story {
+class RecordedActions : public ReloadedStory {
  protected:
   Result add(const Bytes& name, const Policy& policy) {
     return ada.write(Administer{name, Administer::Add{policy, fresh_serial(1, 1)}});

@@ -1,4 +1,5 @@
 #include "leases/encode_result.h"
+#include "leases/write_window.h"
 #include "unit/leases/harness.h"
 
 namespace tidelock::leases {
@@ -101,9 +102,9 @@ TEST_F(Retries, AConnectionWhoseIdIsHalfTheSameCannotPlantAResult) {
 }
 
 TEST_F(Retries, AWriteBeyondTheWindowCanBeSentAgainLater) {
-  EXPECT_TRUE(is<Granted>(ada.send(acquire(ada, kMaxInFlight))));
-  EXPECT_EQ(reason(ada.send(acquire(ada, kMaxInFlight + 1))), Reason::kTooManyInFlight);
-  EXPECT_TRUE(is<Granted>(ada.send(acquire(ada, kMaxInFlight + 1, 1))));
+  EXPECT_TRUE(is<Granted>(ada.send(acquire(ada, kWideWindow))));
+  EXPECT_EQ(reason(ada.send(acquire(ada, kWideWindow + 1))), Reason::kTooManyInFlight);
+  EXPECT_TRUE(is<Granted>(ada.send(acquire(ada, kWideWindow + 1, 1))));
 }
 
 TEST(StoredResults, WhenRoomRunsOutEachClientStillGetsItsOldestWriteThrough) {

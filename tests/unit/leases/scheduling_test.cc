@@ -1,14 +1,14 @@
 // Values that change, cordons, conditions and preemption.
-#include "unit/leases/version_2.h"
+#include "unit/leases/reloaded_story.h"
 
 namespace tidelock::leases {
 namespace {
 
-using Values = Version2Story;
-using Cordons = Version2Story;
-using Conditions = Version2Story;
+using Values = ReloadedStory;
+using Cordons = ReloadedStory;
+using Conditions = ReloadedStory;
 
-class Preemption : public Version2Story {
+class Preemption : public ReloadedStory {
  protected:
   static Preempt of(const Bytes& name, const Terms& terms = {10s},
                     std::optional<Token> victim = {}) {

@@ -122,9 +122,8 @@ void fill_but_for_scattered_rows(Service& service) {
 TEST(Snapshots, OfALargeStateShowNoOperationThatCameAfterTheyBegan) {
   for (const bool finalized : {false, true}) {
     const Limits limits = support::with_long_leases({});
-    Service service;
+    Service service({}, finalized ? nopaxos::kLatestVersion : nopaxos::kVersion1);
     LeaseMachine& busy = service.machine;
-    if (finalized) busy.configure(first_config(limits));
     fill_but_for_scattered_rows(service);
     RandomLog log(1, finalized);
     for (int i = 0; i < 1000; ++i) log.run_next({&busy});

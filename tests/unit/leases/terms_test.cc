@@ -1,11 +1,11 @@
 // A grant keeps to the limits that are documented and in force.
 #include "support/known_issue.h"
-#include "unit/leases/version_2.h"
+#include "unit/leases/reloaded_story.h"
 
 namespace tidelock::leases {
 namespace {
 
-using TermsOfAGrant = Version2Story;
+using TermsOfAGrant = ReloadedStory;
 
 TEST_F(TermsOfAGrant, AWaiterGetsNoTtlAboveAQuotaThatWasLowered) {
   Policy policy{{{Right::kHold, ""}}};

@@ -1,6 +1,6 @@
 #include "leases/streams.h"
 #include "leases/versions.h"
-#include "unit/leases/version_2.h"
+#include "unit/leases/reloaded_story.h"
 
 namespace tidelock::leases {
 namespace {
@@ -10,7 +10,7 @@ const Bytes kNinth("\x0a\x00\x00\x09", 4);
 const Bytes kSixth = Bytes("\xfd\x00", 2) + Bytes(13, '\0') + "\x06";
 constexpr WallTime kNoon = std::chrono::sys_days(std::chrono::year(2027) / 1 / 8) + 12h;
 
-class Who : public Version2Story {
+class Who : public ReloadedStory {
  protected:
   Who() { service.machine.note_date(kNoon + 250ms); }
 
@@ -165,7 +165,7 @@ TEST_F(Who, RecordsTheActionsOfOperatorsThatTookEffect) {
 }
 
 TEST(Upgrade, FromVersion2IsRecordedAsAnAction) {
-  Service service;
+  Service service({}, nopaxos::kVersion1);
   nopaxos::ClusterConfig config = founding_config({});
   config.version = nopaxos::kVersion2;
   service.machine.configure(config);
@@ -188,8 +188,8 @@ TEST_F(Who, KeepsOnlyTheLatestActionsAndEachFitsAnAnswer) {
   EXPECT_TRUE(page.more);
 }
 
-TEST_F(Story, NothingOfHostsOrDatesIsStoredBeforeTheUpgradeIsFinalized) {
-  Service undated;
+TEST_F(OldLog, NothingOfHostsOrDatesIsStoredBeforeTheUpgradeIsFinalized) {
+  Service undated({}, nopaxos::kVersion1);
   User twin(undated);
   [[maybe_unused]] const std::array others{User(undated), User(undated)};
   service.machine.note_date(kNoon);

@@ -7,9 +7,7 @@ namespace tidelock::leases {
 namespace {
 
 struct WideWindow {
-  explicit WideWindow(const Limits& limits = {}) : service(limits) {
-    service.machine.configure(first_config(support::with_long_leases(limits)));
-  }
+  explicit WideWindow(const Limits& limits = {}) : service(limits) {}
 
   Result take(std::uint64_t number, std::uint64_t acknowledged = 0) {
     return ada.send({ada.id, {number}, {acknowledged}, Acquire{std::to_string(number), {7}, {1h}}});

@@ -6,11 +6,10 @@
 
 namespace tidelock::leases {
 
-// A Story at cluster version 2. Whatever state it ends in must survive a snapshot.
-class Version2Story : public Story {
+// A Story whose last state must survive a snapshot.
+class ReloadedStory : public Story {
  protected:
-  Version2Story() { service.machine.configure(first_config(support::with_long_leases({}))); }
-  ~Version2Story() override { reload(); }
+  ~ReloadedStory() override { reload(); }
 
   void reload() {
     const std::uint64_t before = service.machine.fingerprint();

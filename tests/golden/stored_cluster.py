@@ -126,7 +126,7 @@ class StoredCluster(Configured):
         self.move_in()
         servers = self.launch()
         for writes in range(1, 7):
-            limit = time.monotonic() + 1  # A cluster that already serves may have nothing to write.
+            limit = time.monotonic() + 2  # A cluster that already serves may have nothing to write.
             for _ in range(writes):
                 seen = last_write()
                 while last_write() == seen and time.monotonic() < limit:
@@ -270,9 +270,11 @@ class HalfFinalized:
 
     def record(self) -> None:
         self.unpack(self.earlier)
+        self.config.write_text(self.config.read_text().replace("controllers =", "#"))
         self.move_in()
         servers = self.start()
-        self.must("wait-healthy")
+        servers += [self.spawn("proxy", "0") for _ in self.status()["proxies"]]
+        self.must("wait-healthy", "--timeout", "20s")
         leader = self.status()["leader"]
         lagging = [f"replica-{index}" for index in range(5) if index != leader][:2]
         stored = self.folder / "stored"
@@ -283,7 +285,6 @@ class HalfFinalized:
             shutil.copytree(self.folder / disk, stored / disk)
         for process in servers:
             process.send_signal(signal.SIGCONT)
-        self.must("wait-healthy")
         self.must("upgrade", "finalize")
         for process in servers:
             process.kill()

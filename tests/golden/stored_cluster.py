@@ -118,18 +118,24 @@ class StoredCluster(Configured):
         self.assert_whole()
 
     def kill_at_first_writes(self, victims):
-        """The first writes of a start are its election's promises and its lift. Each round lets more of them through."""
+        """The first writes of a start are its election's promises and its lift. Each round lets more through, until it serves."""
         def last_write():
             with contextlib.suppress(FileNotFoundError):
                 return max(file.stat().st_mtime_ns for file in self.folder.glob("replica-*/*"))
 
+        def has_served():
+            return "state=stamping" in (self.folder / "sequencer.log").read_text()
+
         self.move_in()
         servers = self.launch()
-        for writes in range(1, 7):
-            limit = time.monotonic() + 2  # A cluster that already serves may have nothing to write.
+        writes = 0
+        while not has_served():
+            writes += 1 + writes // 2
+            self.assertLess(writes, 1000, "the cluster never served")
+            limit = time.monotonic() + 10
             for _ in range(writes):
                 seen = last_write()
-                while last_write() == seen and time.monotonic() < limit:
+                while last_write() == seen and not has_served() and time.monotonic() < limit:
                     time.sleep(0.0002)
             for index in victims:
                 servers[index].kill()
@@ -274,7 +280,7 @@ class HalfFinalized:
         self.move_in()
         servers = self.start()
         servers += [self.spawn("proxy", "0") for _ in self.status()["proxies"]]
-        self.must("wait-healthy", "--timeout", "20s")
+        self.ask("list")
         leader = self.status()["leader"]
         lagging = [f"replica-{index}" for index in range(5) if index != leader][:2]
         stored = self.folder / "stored"
@@ -285,7 +291,7 @@ class HalfFinalized:
             shutil.copytree(self.folder / disk, stored / disk)
         for process in servers:
             process.send_signal(signal.SIGCONT)
-        self.must("upgrade", "finalize")
+        eventually(lambda: self.tidelock("upgrade", "finalize").returncode == 0)
         for process in servers:
             process.kill()
             process.wait()

@@ -11,7 +11,6 @@ from separate_files import Site
 site = Site(spares=2, max_ttl="10s")
 desk, (voter, idle) = site.desk, site.spares
 idle.stop()
-desk.must("set-principal", "default", "--admin", "")
 site.replicas[2].stop()
 need(voter.says("replacement finished"), "the spare did not step in")
 desk.must("cordon", "broken-machine")

@@ -8,6 +8,7 @@ The machine is about to be rebuilt, so the files had to come first, from the rel
 - **One source for all versions.** `GOLDEN_VERSION` is a number, and version 3 runs every test of version 2. A copy of that folder would have been 1,500 lines. Version 3's extra random choices are compiled out at version 2, whose digests did not move.
 - **Line coverage chose the new logs.** With the shared logs and a first set of new ones, gcov counted 2,361 of 2,522 lines of `leases/machine`. Most of the rest do not replay a log: successors, skims, unlogged reads and damaged snapshots.
   What did replay was work that is overdue when a request arrives, which `log-overdue.txt` was written for.
+  Two rules of a log are still reached by none: the refusal while ended gangs are being cleared out of a line, and a gang at work whose lease has expired before the sweep finds it.
 - **Coverage hid one gap.** The fleets send one new request in a slot, and a machine with lanes can go wrong only with several. `log-crowded-slots.txt` has up to 60, which contend for names and for the last room in the tables.
 - **A wrong guess:** the fleet was expected to see seven stages of a gang. At version 3 it sees six, since only a gang from version 2 is ever `kJoining`. The logs of upgrades cover that stage.
 

@@ -1,6 +1,7 @@
 """Nothing is served below cluster version 3, and servers of RELEASE that are left running give no wrong answer."""
 import json
 import os
+import shutil
 import signal
 import sys
 from pathlib import Path
@@ -9,10 +10,17 @@ from lab import BINARY, ROOT, finish, last_line, need, verdict, within
 from separate_files import Machine, Site
 
 RELEASE = os.environ["RELEASE"]
-OLD = ROOT / ("build-released" if RELEASE == "0.2.0" else f"build-released-{RELEASE}") / "build/tidelock"
-if not OLD.exists():
-    finish(77, f"skipped: run tests/released/build --release {RELEASE} tidelock")
 REMEDY = "stop every server of the cluster"
+
+
+def program_of(release: str) -> Path:
+    program = ROOT / ("build-released" if release == "0.2.0" else f"build-released-{release}") / "build/tidelock"
+    if not program.exists():
+        finish(77, f"skipped: run tests/released/build --release {release} tidelock")
+    return program
+
+
+OLD = program_of(RELEASE)
 
 
 def expect(holds: object, otherwise: str) -> None:
@@ -132,4 +140,34 @@ def loss() -> None:
     verdict("grants nothing" in run.stderr, f"after the accepted loss, acquire exited {run.returncode} {last_line(run.stderr)}")
 
 
-{"refused": refused, "left-running": left_running, "loss": loss}[sys.argv[1]]()
+def through_0_4() -> None:
+    """Release 0.4.0 is refused until it has finalized. Then a replica that slept through that catches up beside it."""
+    previous = program_of("0.4.0")
+    site = Site(proxies=1, program=OLD, desk_program=OLD)
+    token = acquire(site.desk, "printer")["token"]
+    site.desk.program = previous
+    switch(site.servers(), previous)
+    site.desk.must("wait-healthy")
+    replica = site.replicas[0]
+    replica.stop()
+    replica.program = BINARY
+    run = replica.cli("replica", replica.index)
+    expect(run.returncode == 2 and "(release 0.4.0)" in run.stderr, f"the new replica exited {run.returncode} {last_line(run.stderr)}")
+    old_disk = shutil.copytree(replica.data, replica.folder / "old")
+    replica.program = previous
+    replica.start()
+    site.desk.must("wait-healthy")
+    site.desk.must("upgrade", "finalize")
+
+    replica.lose_power()
+    replica.lose_disk()
+    shutil.copytree(old_disk, replica.data, dirs_exist_ok=True)
+    for program in (BINARY, previous, BINARY):
+        for machine in site.servers():
+            switch([machine], program)
+            site.desk.must("wait-healthy")
+    code = site.desk.persist("validate", "printer", token).returncode
+    verdict(code == 0, f"it rolled forward, back and forward, and validate exited {code}")
+
+
+{"through-0.4.0": through_0_4, "refused": refused, "left-running": left_running, "loss": loss}[sys.argv[1]]()

@@ -70,6 +70,7 @@ bool OldClusterCheck::has_passed(Instant now) {
     return true;
   }
   std::vector<std::string> names;
+  names.reserve(old_releases_.size());
   for (const auto& [index, release] : old_releases_) {
     names.push_back(fmt::format("replica {} (release {})", index, release));
   }

@@ -52,8 +52,8 @@ TEST_P(Lift, NeedsOnlyAMajorityAndTheOthersFollowLater) {
 }
 
 // The old leader and sequencer may have been left running.
-TEST_P(Lift, IsNoDisksOwnStepAndUntilThenTheOldViewGetsNoVote) {
-  StoppedOldCluster stopped(plan);
+void expect_no_part_in_the_old_view(nopaxos::ClusterVersion version) {
+  StoppedOldCluster stopped({.disks_version = version});
   Cluster& cluster = stopped.cluster;
   const nopaxos::View view = stopped.old.view;
   const nopaxos::Prefix tip = stopped.old.log.back().prefix;
@@ -75,8 +75,13 @@ TEST_P(Lift, IsNoDisksOwnStepAndUntilThenTheOldViewGetsNoVote) {
   EXPECT_FALSE(votes.sprung());
   EXPECT_EQ(host.status().end, before.end);
   EXPECT_EQ(host.status().standing, before.standing);
-  EXPECT_EQ(host.replica().config().version, GetParam());
+  EXPECT_EQ(host.replica().config().version, version);
   EXPECT_EQ(host.status().phase, Phase::kLeaderless);
+}
+
+TEST(OldDisk, IsNotLiftedByItselfAndTakesNoPartInItsOldView) {
+  expect_no_part_in_the_old_view(nopaxos::kVersion1);
+  expect_no_part_in_the_old_view(nopaxos::kVersion2);
 }
 
 TEST(LiftFromVersion1, ACandidateThatSendsNoEchoGetsNoPromise) {

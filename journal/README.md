@@ -36,6 +36,10 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [reports-in-protobuf](reports-in-protobuf.md): orders and reports that other releases can read.
 - [golden-files](golden-files.md): how a release's formats and answers are pinned, and how we know that the pins hold.
 - [cluster-version-3](cluster-version-3.md): how an upgrade from version 2 is finalized, and why old frontends go on serving.
+- [lifting-old-clusters](lifting-old-clusters.md): why one logged entry in its first view lifts an old cluster, and how a new server finds a running old one.
+- [clients-one-release-back](clients-one-release-back.md): which old modes of clients and frontends went, and what they had hidden.
+- [commands-of-old-releases](commands-of-old-releases.md): which releases' commands a server obeys.
+- [golden-files-of-version-3](golden-files-of-version-3.md): how version 3 was pinned, and where the old rules are.
 
 ## Speed
 
@@ -110,7 +114,9 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [kubernetes](kubernetes.md): a disk at a new address, a Service for each server, and throwaway clusters.
 - [monitor](monitor.md): metrics and a status page from a process apart.
 - [health-checks](health-checks.md): a real read through each address that clients use.
-- [the-longest-ttl](the-longest-ttl.md): how a recovery knows how long to wait, and what it does when it cannot.
+- [the-longest-ttl](the-longest-ttl.md): why no record proves the longest TTL, and every recovery waits for the operator.
+- [proof-of-a-first-start](proof-of-a-first-start.md): only a founder's history grants at once and has `init`'s client key.
+- [repairing-holes](repairing-holes.md): a damaged disk is rebuilt from its last frames and its peers.
 
 ## Leases and clients
 

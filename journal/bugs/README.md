@@ -108,6 +108,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-clean-up-undid-a-transfer](a-clean-up-undid-a-transfer.md): an automatic release undid a transfer or a hand-off.
 - [a-preemptor-met-its-cancelled-place](a-preemptor-met-its-cancelled-place.md): a preemptor met its own cancelled place.
 - [an-endless-wait-went-by-the-file](an-endless-wait-went-by-the-file.md): an endless wait went by the client's file.
+- [a-pool-worked-beside-the-next-holder](a-pool-worked-beside-the-next-holder.md): a pool of processes began jobs after the lease had passed on, while the loop was stalled.
+- [a-stopped-loop-won-leases](a-stopped-loop-won-leases.md): a stopped event loop's wait won a lease that was renewed for ever.
 
 ## Lease rules and the trail
 
@@ -142,6 +144,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [one-write-cleared-a-whole-line](one-write-cleared-a-whole-line.md): an acquire behind 200,000 dead gangs took 383 ms.
 - [a-quick-retry-of-a-transfer-was-gone](a-quick-retry-of-a-transfer-was-gone.md): asyncio told a transfer's retry that the lease was gone.
 - [a-trail-went-on-from-an-unsynced-file](a-trail-went-on-from-an-unsynced-file.md): a crash and then a power cut left an unmarked hole in the trail.
+- [a-members-trail-skipped-holders](a-members-trail-skipped-holders.md): `audit` showed a gang's short-lived holder on none of its members.
+- [changes-had-an-older-batchs-date](changes-had-an-older-batchs-date.md): `audit --at` was wrong after a failover or a lost datagram.
 
 ## Gateway and Java
 
@@ -261,6 +265,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [searches-took-the-monitor](searches-took-the-monitor.md): one queue and one rate served all viewers and health checks.
 - [five-principals-filled-a-gateway](five-principals-filled-a-gateway.md): each took seven eighths of what was left.
 - [a-flood-of-hellos-from-one-host](a-flood-of-hellos-from-one-host.md): welcomes were not divided among a key's hosts.
+- [a-thiefs-member-list](a-thiefs-member-list.md): a proxy now retires its member list with the key that it was told under.
 
 ## Failure detection
 
@@ -290,6 +295,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [busy-leaders-were-deposed](busy-leaders-were-deposed.md): a slot that was slow on every replica replaced the sequencer, and then the leader.
 - [failovers-in-overload](failovers-in-overload.md): full send queues deposed the sequencer, a cold start had two elections; and what overload still causes (open).
 - [very-slow-disks](very-slow-disks.md): sessions lapsed faster than disks of over 5 s could uphold them (open from 10 s); and late votes undid a lapse.
+- [a-run-of-failed-elections](a-run-of-failed-elections.md): no view began for 10 s after a power cut, through 17 elections.
 
 ## Operations
 
@@ -330,7 +336,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-roll-back-revived-a-key](a-roll-back-revived-a-key.md): the `accept-loss` of 0.2.0 knew nothing of a later release's revocations.
 - [records-that-were-stray-or-unread](records-that-were-stray-or-unread.md): a refused raise left a record of the longest TTL, and `init` read none.
 - [a-replaced-machine-that-stopped-elections](a-replaced-machine-that-stopped-elections.md): its pre-vote passed for its successor's.
-- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` dropped the end of the log; a fix that was undone, and one that takes only restrictions.
+- [a-cordon-beyond-the-sync-point](a-cordon-beyond-the-sync-point.md): `accept-loss` dropped confirmed writes and ran refused ones; it now holds whatever a remaining log's tail mentions.
 - [a-grace-for-a-key-that-nobody-had](a-grace-for-a-key-that-nobody-had.md): after a restore, the second rotation is refused; a fix that was undone.
 - [overwritten-bytes](overwritten-bytes.md): a running replica did not notice damage to its files; the scrub, and its cost.
 - [a-restore-believed-the-backups-file](a-restore-believed-the-backups-file.md): a restored cluster allowed leases that no record knew.

@@ -6,7 +6,7 @@
 
 **Cause.** The operator's word was true when `init` ran, but counted for a day. The earlier argument was right that a founder cannot see whether a copy has served. It missed that the founder can know that none has had the time.
 
-**Fix.** A founder counts only if its replica starts within a minute of the keys, or within `max_ttl` if that is less. Any other set of disks waits for `max_ttl`, and `shorten-wait` first sits out that minute. [The options](../the-longest-ttl.md#options-for-the-first-start).
+**Fix.** A founder counts only if its replica starts within a minute of the keys, or within `max_ttl` if that is less. Any other set of disks waits for `max_ttl`, and `shorten-wait` first sits out that minute. [The options](../proof-of-a-first-start.md#options).
 
 **Cost.** A cluster whose founder starts later waits for `max_ttl`, or for `shorten-wait`. In the keys' first minute, that command takes up to 61 s.
 

@@ -137,7 +137,8 @@ struct WaitHealthy {
   static bool has_older_proof(const ClusterStatus& status, const config::Config& config,
                               Duration age) {
     return std::ranges::any_of(status.all_peers(), [&](const server::PeersReport* peers) {
-      return peers->oldest_proof.value_or(config.protocol.timing().outage) > age;
+      const std::optional reported = peers->oldest_proof_ms;
+      return (reported ? Millis(*reported) : config.protocol.timing().outage) > age;
     });
   }
 

@@ -41,6 +41,7 @@ FrontendReport busy_frontend() {
   report.stats.busiest_hosts.resize(frontend::kBusiest);
   inflate(report);
   report.client_address.ip = Bytes(16, '\xff');
+  report.stats.old_clients = 0;  // Only release 0.4.0 counts any.
   report.stats.latencies.total_us = std::numeric_limits<std::uint64_t>::max();
   for (frontend::Usage& usage : report.stats.busiest_principals) usage.host = {};
   return report;

@@ -4,36 +4,14 @@ import os
 import shutil
 import signal
 import sys
-from pathlib import Path
 
-from lab import BINARY, ROOT, finish, last_line, need, verdict, within
-from separate_files import Machine, Site
+from lab import BINARY, FOLDER, expect, last_line, need, verdict, within
+from released import program_of
+from separate_files import Machine, Site, switch
 
 RELEASE = os.environ["RELEASE"]
-REMEDY = "stop every server of the cluster"
-
-
-def program_of(release: str) -> Path:
-    program = ROOT / ("build-released" if release == "0.2.0" else f"build-released-{release}") / "build/tidelock"
-    if not program.exists():
-        finish(77, f"skipped: run tests/released/build --release {release} tidelock")
-    return program
-
-
 OLD = program_of(RELEASE)
-
-
-def expect(holds: object, otherwise: str) -> None:
-    if not holds:
-        verdict(False, otherwise)
-
-
-def switch(machines: list[Machine], program: Path) -> None:
-    for machine in machines:
-        machine.stop()
-    for machine in machines:
-        machine.program = program
-        machine.start()
+REMEDY = "stop every server of the cluster"
 
 
 def acquire(desk: Machine, name: str) -> dict[str, object]:
@@ -71,6 +49,58 @@ def refused() -> None:
         expect(site.proxies[0].says(REMEDY), "the new proxy names no remedy")
     code = site.desk.persist("validate", "printer", token).returncode
     verdict(code == 0, f"the new servers refused, and the old cluster's validate exited {code}")
+
+
+def new_commands() -> None:
+    """An operator has installed this release, and has restarted nothing."""
+    site = Site(program=OLD, desk_program=OLD)
+    desk = Machine().copy_from(site.desk)
+    for words in (("status",), ("upgrade", "status"), ("set-limit", "max_waiters", 77)):
+        run = desk.cli(*words)
+        said = " ".join((run.stdout + run.stderr).split())
+        expect(REMEDY in said, f"{words[0]} exited {run.returncode}: {said}")
+    expect(run.returncode != 0, "set-limit succeeded")
+    if RELEASE != "0.2.0":  # That release's limits are fixed, and it has no such command.
+        expect(json.loads(site.desk.must("limits", "--json"))["max_waiters"] != 77, "the limit was changed")
+    code = site.desk.persist("acquire", "printer").returncode
+    verdict(code == 0, f"each command named the remedy, and the old cluster's acquire exited {code}")
+
+
+def old_commands() -> None:
+    """A machine still has the old program, and the key of a cluster that was lifted."""
+    def state() -> list[object]:
+        return [desk.must("principals", "--json"), desk.must("limits", "--json"), version(desk)]
+    site = Site(program=OLD, desk_program=OLD)
+    old_desk, desk = site.desk, Machine().copy_from(site.desk)
+    token = acquire(old_desk, "printer")["token"]
+    switch(site.servers(), BINARY)
+    desk.must("wait-healthy")
+    before = state()
+    orders = (("handover",), ("failover",), ("backup", FOLDER / "backup"), ("accept-loss",), ("revoke", "printer"),
+              ("add-principal", "scripts", FOLDER / "scripts.key", "--hold", "scripts/"), ("revoke-principal", "default"))
+    for words in orders:
+        run = old_desk.cli(*words)
+        expect(run.returncode not in (0, 124), f"{words[0]} exited {run.returncode} {last_line(run.stdout + run.stderr)}")
+        need("usage" not in run.stderr.lower() and "--help" not in run.stderr, last_line(run.stderr))
+    expect(state() == before and not (FOLDER / "backup").exists(), f"it was {before}, and is {state()}")
+    desk.must("validate", "printer", token)
+    told = [line for each in site.replicas for line in each.log.read_text().splitlines() if "refused a command of release" in line]
+    verdict(told and "install this release" in told[0], f"nothing changed, and the replicas logged {told[:1]}")
+
+
+def restored() -> None:
+    """N2: the old release restores a backup, and this one is the first to run those disks."""
+    site, backup = Site(program=OLD, desk_program=OLD), FOLDER / "backup"
+    site.desk.must("add-principal", "scripts", FOLDER / "scripts.key", "--hold", "scripts/")
+    site.desk.must("backup", backup)
+    for server in site.servers():
+        server.stop()
+    machine = Machine(program=OLD)
+    machine.must("restore", backup)
+    machine.program = BINARY
+    machine.spawn("up")
+    run = machine.persist("principals")
+    verdict("scripts" in run.stdout, f"principals exited {run.returncode} {last_line(run.stderr)}")
 
 
 def left_running() -> None:
@@ -170,4 +200,5 @@ def through_0_4() -> None:
     verdict(code == 0, f"it rolled forward, back and forward, and validate exited {code}")
 
 
-{"through-0.4.0": through_0_4, "refused": refused, "left-running": left_running, "loss": loss}[sys.argv[1]]()
+{"through-0.4.0": through_0_4, "refused": refused, "left-running": left_running, "loss": loss,
+ "new-commands": new_commands, "old-commands": old_commands, "restored": restored}[sys.argv[1]]()

@@ -10,7 +10,8 @@ import threading
 import time
 from collections.abc import Callable
 
-from lab import BINARY, ROOT, finish, heal, last_line, need, shell, tidelock, verdict, within
+from lab import BINARY, heal, last_line, need, shell, tidelock, verdict, within
+from released import program_of
 from separate_files import Machine, Site
 
 HELD = "held by accept-loss"
@@ -262,9 +263,7 @@ def second_attempt() -> None:
 
 def earlier_release() -> None:
     """Neither a replica nor a command of 0.4.0 knows of tails. But such a replica can read the first snapshot."""
-    old = ROOT / "build-released-0.4.0/build/tidelock"
-    if not old.exists():
-        finish(77, "skipped: run tests/released/build --release 0.4.0 tidelock")
+    old = program_of("0.4.0")
     site = Site(max_ttl="1s", program=old)
     desk, survivor = site.desk, site.replicas[2]
     site.restart([survivor])

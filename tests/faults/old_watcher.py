@@ -1,9 +1,8 @@
-"""D18: a watcher of release 0.2.0 keeps an exact copy through new values, adoptions, gangs and cordons."""
+"""D18: a watcher of an earlier release keeps an exact copy through new values, adoptions, gangs and cordons."""
 from lab import *
+from released import program_of
 
-OLD = ROOT / "build-released/build/tidelock"
-if not OLD.exists():
-    finish(77, "skipped: run tests/released/build tidelock")
+OLD = program_of(sys.argv[1])
 cluster = Cluster()
 cluster.must("set-principal", "default", "--admin", "")
 

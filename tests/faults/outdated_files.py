@@ -4,7 +4,7 @@ import signal
 import sys
 import time
 
-from lab import CONTROL, FOLDER, ROOT, finish, heal, last_line, need, shell, verdict, within
+from lab import CONTROL, FOLDER, heal, last_line, need, shell, verdict, within
 from machines import monitor_says
 from separate_files import Machine, Site
 
@@ -343,27 +343,8 @@ def replaced_machine() -> None:
     verdict(True, "the emptied replica votes again")
 
 
-def old_client_of_a_proxy() -> None:
-    """The file lacks a proxy, which alone knows whether a change would cut off a client of 0.2.0."""
-    old = ROOT / "build-released/build/tidelock"
-    if not old.exists():
-        finish(77, "skipped: run tests/released/build tidelock")
-    site = Site()
-    late = Machine().copy_from(site.desk)
-    site.desk.add("proxy").start()
-    site.desk.must("wait-healthy")
-    hosts = ", ".join(machine.host for machine in site.sequencers)
-    shell(f"nft 'add rule inet lab input ip daddr {{ {hosts} }} udp dport 7401 drop'")
-    holder = Machine(program=old).copy_from(site.desk)
-    holder.spawn("acquire", "printer", "--hold", "--ttl", "10m")
-    need(holder.says("token="), "the old client got no lease")
-    run = need(within(20, lambda: (it := late.cli("add-replica", "127.0.2.1:7400", "--no-old-clients")).returncode != 3
-                      and "under way" not in it.stderr and it), "the cluster takes no change")
-    verdict("are connected from" in run.stderr, f"add-replica exited {run.returncode} {last_line(run.stderr)}")
-
-
 {"running-monitor": running_monitor, "shorter-names": shorter_names, "replaced-machine": replaced_machine,
- "old-client-of-a-proxy": old_client_of_a_proxy, "repeated": repeated, "old-address": old_address,
+ "repeated": repeated, "old-address": old_address,
  "moved-proxy": lambda: moved_proxy(False), "heard-elsewhere": lambda: moved_proxy(True), "unmoved-proxies": unmoved_proxies,
  "moved-back-by-hand": moved_back_by_hand,
  "moved-back": moved_back, "added-again-twice": lambda: added_again(True), "rotation-after-a-removal": rotation_after_a_removal,

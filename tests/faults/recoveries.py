@@ -6,7 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from lab import BINARY, FOLDER, ROOT, finish, last_line, need, shell, tidelock, verdict, within
+from lab import BINARY, FOLDER, last_line, need, shell, tidelock, verdict, within
+from released import program_of
 from separate_files import Machine, Site
 
 
@@ -144,16 +145,9 @@ def start_over(place: str) -> None:
     has_no_rival(first, machine)
 
 
-def release_0_4() -> Path:
-    program = ROOT / "build-released-0.4.0/build/tidelock"
-    if not program.exists():
-        finish(77, "skipped: run tests/released/build --release 0.4.0 tidelock")
-    return program
-
-
 def second_set_rolled_back() -> None:
     """Release 0.4.0 replays the start of a log that had no founder, and so keeps the first key ended and the wait."""
-    released, site = release_0_4(), Site(max_ttl="2s")
+    released, site = program_of("0.4.0"), Site(max_ttl="2s")
     for machine in site.servers():
         machine.lose_power()
     for machine in site.replicas:
@@ -176,7 +170,7 @@ def second_set_rolled_back() -> None:
 
 def earlier_record() -> None:
     """Release 0.4.0 made the cluster and its record of the longest TTL, and its command passes that record by."""
-    released = release_0_4()
+    released = program_of("0.4.0")
     site = Site(max_ttl="2s", program=released)
     home = site.replicas[0]
     site.desk.must("backup", FOLDER / "backup")
@@ -225,7 +219,7 @@ def lost_raise() -> None:
     site.desk.must("shorten-wait", "--longest-ttl", "2s")
     # Release 0.4.0 now makes a record of the longest TTL, on a word that is true.
     (home.folder / "cluster.longest-ttl").unlink(missing_ok=True)
-    site.desk.program, record = release_0_4(), site.desk.folder / "cluster.longest-ttl"
+    site.desk.program, record = program_of("0.4.0"), site.desk.folder / "cluster.longest-ttl"
     need(within(40, lambda: site.desk.must("set-limit", "max_leases", 5000, "--record-is-gone") and record.exists()), "no record")
     site.desk.program = BINARY
     site.desk.must("backup", FOLDER / "later")

@@ -2,17 +2,9 @@
 import json
 import sys
 
-from lab import BINARY, ROOT, finish, last_line, need, verdict, within
+from lab import BINARY, last_line, need, verdict, within
+from released import program_of
 from separate_files import Machine, Site
-
-FOLDERS = {"0.2.0": "build-released", "0.3.0": "build-released-0.3.0", "0.4.0": "build-released-0.4.0"}
-
-
-def program_of(release):
-    program = ROOT / FOLDERS[release] / "build/tidelock"
-    if not program.exists():
-        finish(77, f"skipped: run tests/released/build --release {release} tidelock")
-    return program
 
 
 def refused(release):
@@ -51,4 +43,13 @@ def served_by(release):
     hand_over(Site(program=program_of(release)), BINARY)
 
 
-{"refused": refused, "served": served, "served-by": served_by}[sys.argv[1]](sys.argv[2])
+def shared_file(release):
+    """An old client is given the file that this release's commands wrote."""
+    program, site = program_of(release), Site()
+    for role in ("proxy", "sequencer"):
+        site.desk.add(role).start()
+    run = Machine(program=program).copy_from(site.desk).persist("acquire", "printer")
+    verdict(run.returncode == 0, f"the old command exited {run.returncode} {last_line(run.stderr)}")
+
+
+{"refused": refused, "served": served, "served-by": served_by, "shared-file": shared_file}[sys.argv[1]](sys.argv[2])

@@ -95,6 +95,15 @@ class Machine:
         return new.copy_from(self)
 
 
+def switch(machines: list[Machine], program: Path) -> None:
+    """All at once."""
+    for machine in machines:
+        machine.stop()
+    for machine in machines:
+        machine.program = program
+        machine.start()
+
+
 class Site:
     """Running and healthy. `desk` is the operator's machine."""
 

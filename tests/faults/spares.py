@@ -89,7 +89,7 @@ def rotation() -> None:
 
 
 def rotation_beside_a_silent_one() -> None:
-    """A spare that was removed, or that runs 0.3.0, says as little about its keys as this one."""
+    """A spare that was removed says as little about its keys as this one."""
     site = share_the_key_file()
     site.spares[0].stop()
     run = site.desk.persist("rotate-cluster-key", "--timeout", "20s")

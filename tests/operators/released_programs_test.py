@@ -10,6 +10,7 @@ from running import PROGRAM, ROOT, Running
 RELEASES = {
     "0.2.0": "2b3d9dcdbe29280baf78e47794bd7100084a2162",
     "0.3.0": "3615f9247b82b8c0f140e6ad58f5d6a0987b6812",
+    "0.4.0": "8d0132869799a3a2d80cc9f44ab915665a5ef230",
 }
 BUILD = Path(PROGRAM).parent
 

@@ -30,7 +30,7 @@ need(b"watching" in watcher.stdout.readline(), "the watcher did not start")
 copy: dict[int, str] = {}
 while "last" not in copy.values():
     change = json.loads(watcher.stdout.readline())
-    if change["change"] == "released":
+    if change["change"] in ("released", "uncordoned"):
         del copy[change["token"]]
     else:
         copy[change["token"]] = change["name"]

@@ -40,6 +40,18 @@ bool is_logged_form_of(nopaxos::ClusterConfig logged, const nopaxos::ClusterConf
   return logged == ordered;
 }
 
+// Replicas of 0.2.0 show us only their release, so none of them is seen to lead.
+bool runs_below_served_version(const ClusterStatus& status) {
+  if (const std::optional<std::uint8_t> leader = status.leader()) {
+    return status.replicas[*leader]->config.version < nopaxos::kOldestServedVersion;
+  }
+  std::optional<nopaxos::ClusterVersion> latest;
+  for (const std::optional<ReplicaReport>& replica : status.replicas) {
+    if (replica) latest = std::max(latest, {replica->process.build.cluster_version});
+  }
+  return latest && *latest < nopaxos::kOldestServedVersion;
+}
+
 }  // namespace
 
 ConfigReport leaders_config(Operator& admin) {
@@ -47,13 +59,13 @@ ConfigReport leaders_config(Operator& admin) {
        std::this_thread::sleep_for(kChangePause)) {
     const ClusterStatus status = admin.survey(admin.survey_patience());
     const std::optional<std::uint8_t> leader = status.leader();
-    if (!leader) continue;
-    if (status.replicas[*leader]->config.version < nopaxos::kOldestServedVersion) {
+    if (runs_below_served_version(status)) {
       throw ChangeFailed(
           ChangeFailed::Kind::kRefused,
           fmt::format("nothing was changed, since the cluster runs below version {}; {}",
                       nopaxos::kOldestServedVersion, kOldClusterRemedy));
     }
+    if (!leader) continue;
     if (auto report = admin.ask_about_config(*leader, ReadConfig{})) return std::move(*report);
   }
   throw refusal_of_change(ConfigRefusal::kNotLeader);

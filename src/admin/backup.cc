@@ -23,13 +23,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// One for each cluster version, from 1. The last one adds Backup::first_limits.
+// One for each cluster version, from 1.
 constexpr std::array<std::string_view, nopaxos::kLatestVersion> kFormats{
-    "tidelock backup 7\n", "tidelock backup 8\n", "tidelock backup 9\n"};
+    "tidelock backup 7\n", "tidelock backup 8\n", "tidelock backup 9\n", "tidelock backup 10\n"};
 constexpr std::string_view kFormat = kFormats.back();
 static_assert(!kFormat.empty());
 // It only lacks key ids, some addresses and some kinds of record, so it can still be restored.
 constexpr std::string_view kOldestFormat = "tidelock backup 6\n";
+constexpr nopaxos::ClusterVersion kHasFirstLimitsFrom = nopaxos::kVersion3;
 constexpr Duration kDonorSurveyPatience = 200ms;
 constexpr std::size_t kPiece = 1 << 20;
 constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
@@ -80,6 +81,16 @@ class BackupFile {
   Bytes piece_;
 };
 
+// A file's first line, or as much as any format's could take.
+ByteView format_in(ByteView head) {
+  return head.substr(0, std::min(head.find('\n'), kFormat.size() - 1) + 1);
+}
+
+bool has_first_limits(ByteView format) {
+  return std::find(kFormats.begin() + (kHasFirstLimitsFrom - nopaxos::kVersion1), kFormats.end(),
+                   format) != kFormats.end();
+}
+
 // It reads the file twice, so that nothing damaged is parsed.
 std::optional<Backup> parse(BackupFile& file, const OnProgress& on_progress) {
   if (file.size() < kFormat.size() + kChecksumBytes) return std::nullopt;
@@ -93,10 +104,11 @@ std::optional<Backup> parse(BackupFile& file, const OnProgress& on_progress) {
 
   Backup backup{.checksum = fmt::format("{:016x}", checksum.sum()), .bytes = file.size()};
   const ByteView head = file.piece(0, covered);
-  wire::Cursor in(head.substr(kFormat.size()));
+  const ByteView format = format_in(head);
+  wire::Cursor in(head.substr(format.size()));
   wire::get(in, backup.label);
-  if (!head.starts_with(kOldestFormat)) wire::get(in, backup.key_ids);
-  if (head.starts_with(kFormat)) wire::get(in, backup.first_limits.emplace());
+  if (format != kOldestFormat) wire::get(in, backup.key_ids);
+  if (has_first_limits(format)) wire::get(in, backup.first_limits.emplace());
   if (!in.ok()) return std::nullopt;
   backup.state = std::make_unique<leases::LeaseMachine>(backup.label.limits);
   for (std::size_t done = head.size() - in.rest().size(); done < covered; done += kPiece) {
@@ -130,7 +142,7 @@ void write_backup(const net::Descriptor& out, std::string_view action, ByteView 
       const std::string_view format = backup_format(nopaxos::snapshot_version(piece));
       write(format);
       write(labels);
-      if (format == kFormat) write(wire::encode(first_limits));
+      if (has_first_limits(format)) write(wire::encode(first_limits));
     }
     write(piece);
   });
@@ -237,7 +249,7 @@ Backup take_backup(const config::Config& config, ClusterStatus status, const con
 Backup read_backup(const config::Path& file, const OnProgress& on_progress) {
   BackupFile opened(file);
   const ByteView contents = opened.piece(0, opened.size());
-  const ByteView format = contents.substr(0, kFormat.size());
+  const ByteView format = format_in(contents);
   if (format != kOldestFormat && std::ranges::count(kFormats, format) == 0) {
     throw Error(
         "{} is not a backup that this release can read, which would begin with \"{}\"; if another "

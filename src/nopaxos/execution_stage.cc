@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
-#include "protocol/parse_batch.h"
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
@@ -36,13 +35,6 @@ void prefetch_buffers(const Job& job) {
   if (job.kind != Job::Kind::kApply || stamped == nullptr) return;
   prefetch_bytes(stamped->batch.data(), stamped->batch.size());
   if (job.awaited) job.outputs.prefetch();
-}
-
-// Flattened, since copying a request that was just stored field by field stalls the processor.
-[[gnu::flatten]] std::optional<BatchTimes> decode_batch(ByteView batch,
-                                                        std::vector<Request>& requests) {
-  requests.clear();
-  return parse_batch(batch, [&](const Request& request) { requests.push_back(request); });
 }
 
 }  // namespace
@@ -116,17 +108,20 @@ void ExecutionStage::apply(Job& job) {
 }
 
 void ExecutionStage::execute(Job& job, ByteView batch) {
-  const std::optional times = decode_batch(batch, requests_);
-  if (!times) return;  // Every replica skips a malformed batch alike.
-  const auto& [header, date] = *times;
-  if (date) machine_.note_date(*date);
+  batch_.parse(batch);
+  if (!batch_.is_whole()) return;  // Every replica skips a malformed batch alike.
+  if (job.awaited && encoding_of(batch) == BatchEncoding::kCompact) {
+    job.outputs.name_by_place(batch_hash(batch), batch_.requests());
+  }
+  if (const std::optional date = batch_.date()) machine_.note_date(*date);
   execution_ = {job.mark.slot};
   SlotSink sink(execution_, job);
-  machine_.note_withheld(header.withheld);
-  machine_.execute(header.clock, requests_, sink);
+  machine_.note_withheld(batch_.header().withheld);
+  machine_.execute(batch_.header().clock, batch_.requests(), sink);
   execution_ = {};
   job.fingerprint = machine_.take_fingerprint();
-  job.extra_weight = std::max(machine_.weight(), batch.size()) - batch.size();
+  job.extra_weight =
+      std::max({machine_.weight(), batch_.plain_bytes(), batch.size()}) - batch.size();
 }
 
 void ExecutionStage::read(Job& job) {

@@ -9,6 +9,7 @@
 #include "nopaxos/job_ring.h"
 #include "nopaxos/packed_outputs.h"
 #include "nopaxos/state_machine.h"
+#include "protocol/parsed_batch.h"
 #include "protocol/read_messages.h"
 
 namespace tidelock::nopaxos {
@@ -36,7 +37,7 @@ struct Job {
   bool awaited = false;  // Clients wait for its outputs.
   PackedOutputs outputs;
   std::optional<std::uint64_t> fingerprint;
-  std::size_t extra_weight = 0;  // StateMachine::weight(), beyond the size of its batch.
+  std::size_t extra_weight = 0;  // Its work, in plain bytes, beyond the size of its batch.
 
   // kRead takes its requests from `piece`, and gives `outputs`.
   ReadResults read;
@@ -86,7 +87,8 @@ class ExecutionStage {
   std::size_t depth_;
   Execution execution_;
   bool drafting_ = false;
-  std::vector<Request> requests_;
+  ParsedBatch batch_;
+  std::vector<Request> requests_;  // Those of a read.
 };
 
 }  // namespace tidelock::nopaxos

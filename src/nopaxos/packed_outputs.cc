@@ -10,13 +10,29 @@ namespace tidelock::nopaxos {
 
 [[gnu::flatten]] void PackedOutputs::add(const Output& output) {
   constexpr std::size_t kMaxPart = 1320;
-  constexpr std::size_t kMaxFraming = 40;
   check(output.body.size() <= kMaxOutputBody, "an output fits a datagram");
-  const std::size_t needed = size_ + kMaxFraming + output.body.size();
+  const std::size_t needed = size_ + kMaxOutputFraming + output.body.size();
   if (needed > bytes_.size()) bytes_.resize(std::max(needed, 2 * bytes_.size()));
-  const std::size_t before =
-      std::exchange(size_, wire::put_in_place(&bytes_[size_], output) - bytes_.data());
-  if (size_ - (cuts_.empty() ? 0 : cuts_.back()) > kMaxPart) cuts_.push_back(before);
+  wire::Nib out{&bytes_[size_]};
+  const std::size_t place = batch_ ? place_of(output) : 0;
+  if (batch_) out.varint(place);
+  place == 0 ? wire::put(out, output) : wire::put(out, output.body);
+  const std::size_t before = std::exchange(size_, out.next - bytes_.data());
+  if (size_ - (cuts_.empty() ? 0 : cuts_.back()) > (batch_ ? kMaxPlacedPart : kMaxPart)) {
+    cuts_.push_back(before);
+  }
+}
+
+// Answers come in the order of their requests. Any that does not is named in full.
+std::size_t PackedOutputs::place_of(const Output& output) {
+  if (output.call == CallId{}) return 0;
+  for (std::size_t index = answered_; index < requests_.size(); ++index) {
+    const Request& request = requests_[index];
+    if (request.call == output.call && request.caller.connection == output.connection) {
+      return answered_ = index + 1;
+    }
+  }
+  return 0;
 }
 
 }  // namespace tidelock::nopaxos

@@ -38,8 +38,13 @@ struct Request {
   ByteView body;
 };
 
-// A batch is this header, any number of Requests, and the sequencer's WallTime, which is shorter
-// than any Request. One with no request is a tick. Releases up to 0.4.0 often left the date out.
+// Each batch says which it has. Only a log of cluster version 4 may have a compact one: see
+// compact_batch.h.
+enum class BatchEncoding : std::uint8_t { kPlain, kCompact };
+
+// A plain batch is this header, any number of Requests, and the sequencer's WallTime, which is
+// shorter than any Request. One with no request is a tick. Releases up to 0.4.0 often left the date
+// out.
 struct BatchHeader {
   Duration clock{};  // The sequencer's ServiceClock, read after the requests came.
   // Elapsed time which that clock did not count. Each batch brings a new part of it.
@@ -54,7 +59,10 @@ inline constexpr std::chrono::milliseconds kMostWithheldInVersion1{100};  // It 
 inline constexpr std::size_t kMaxBatchHeader = 10;  // Less than any Request takes.
 inline constexpr std::size_t kMaxBatchDate = 7;
 inline constexpr std::size_t kMaxPackedRequests = kMaxBatch - kMaxBatchHeader - kMaxBatchDate;
-constexpr bool is_tick(ByteView batch) { return batch.size() <= kMaxBatchHeader + kMaxBatchDate; }
+// A compact one has two more bytes, and is still shorter than any batch with a request.
+constexpr bool is_tick(ByteView batch) {
+  return batch.size() <= kMaxBatchHeader + kMaxBatchDate + 2;
+}
 
 // Something for a client: the reply to `call`, or a notice if `call` is zero.
 struct Output {
@@ -62,5 +70,6 @@ struct Output {
   CallId call;
   ByteView body;
 };
+inline constexpr std::size_t kMaxOutputFraming = 40;  // What an Output takes beside its body.
 
 }  // namespace tidelock::nopaxos

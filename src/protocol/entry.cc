@@ -22,7 +22,7 @@ Mark mark_after(Mark mark, std::size_t entry_index, std::uint64_t content) {
 
 }  // namespace
 
-BatchHash batch_hash(const Stamped& stamped) { return {hash_of(stamped.batch)}; }
+BatchHash batch_hash(ByteView batch) { return {hash_of(batch)}; }
 
 ConfigEntry::ConfigEntry(ClusterConfig config)
     : config_(std::make_shared<const ClusterConfig>(std::move(config))) {}

@@ -56,7 +56,10 @@ struct Stamped {
 };
 
 using BatchHash = Opaque<struct BatchHashTag>;
-[[nodiscard]] BatchHash batch_hash(const Stamped& stamped);
+[[nodiscard]] BatchHash batch_hash(ByteView batch);
+[[nodiscard]] inline BatchHash batch_hash(const Stamped& stamped) {
+  return batch_hash(stamped.batch);
+}
 
 // The leader's decision to skip a slot.
 struct NoOp {

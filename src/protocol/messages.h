@@ -79,6 +79,30 @@ struct Results {
   ByteView outputs;
 };
 
+// As Results, for a compact batch. Each output is the place of its request in the batch, from 1,
+// and its body. Or it is a zero and a whole Output, as a notice is.
+struct PlacedPart {
+  Slot slot;
+  BatchHash batch;  // A place in any other batch would give one client the answer of another.
+  std::uint16_t part = 0;
+  std::uint16_t parts = 0;
+  ByteView outputs;
+};
+
+// Leader to sequencer: concatenated PlacedParts, of any slots.
+struct PlacedResults {
+  View view;
+  SessionNumber session;
+  ByteView parts;
+};
+
+// Leader to a sequencer whose batches are plain, though they need not be. One of release 0.4.0
+// drops this, and goes on getting Results for its plain batches.
+struct VersionSaved {
+  Session session;  // It is of the same log as the version.
+  ClusterVersion version = kVersion1;
+};
+
 struct ResultsRequest {
   SessionNumber session;
   Runs slots;
@@ -339,7 +363,7 @@ using Message =
                  Invitation, LinkCheck, Detoured, StateFingerprint, WithGroup<Votes>,
                  WithGroup<Ping>, WithGroup<Suspicion>, WithGroup<DoViewChange>, MemberNews, Echo,
                  EchoReply, ConfirmRequest, Confirmation, ReadBatch, ReadResults,
-                 PromiseWithEvidence, FetchRequest, FetchResult>;
+                 PromiseWithEvidence, FetchRequest, FetchResult, PlacedResults, VersionSaved>;
 
 // Votes and promises carry the membership at the end of the sender's log. Pings and pre-votes carry
 // the latest that the sender knows to be saved.

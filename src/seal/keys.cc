@@ -23,10 +23,22 @@ Key new_cluster_secret(Roles roles) {
 // Likewise, the last word of the naming key of a cluster that begins at version 3.
 constexpr std::uint64_t kVersion3Mark = 0x336e'6f69'7372'6576;
 
+// The high half of the word before, if the cluster begins at version 4. The other mark stays, since
+// a frontend of release 0.4.0 names its connections by it. That leaves 160 random bits.
+constexpr std::uint64_t kVersion4Mark = 0x3472'6576;
+
 Key new_naming_key(Roles roles) {
   Key naming = random_key();
-  if (roles == Roles::kWith) naming.back() = {kVersion3Mark};
+  if (roles == Roles::kWithout) return naming;
+  naming[2] = {kVersion4Mark << 32 | naming[2].value >> 32};
+  naming.back() = {kVersion3Mark};
   return naming;
+}
+
+// Nothing if it is below version 3.
+std::optional<nopaxos::ClusterVersion> version_marked_in(const Key& naming) {
+  if (naming.back().value != kVersion3Mark) return std::nullopt;
+  return naming[2].value >> 32 == kVersion4Mark ? nopaxos::kVersion4 : nopaxos::kVersion3;
 }
 
 }  // namespace
@@ -69,11 +81,15 @@ std::vector<KeyId> Keyring::lineage() const {
 }
 
 nopaxos::ClusterVersion Keyring::least_version() const {
-  if (naming.back().value == kVersion3Mark) return nopaxos::kVersion3;
+  if (const std::optional marked = version_marked_in(naming)) return *marked;
   return keys.back().has_roles() ? nopaxos::kVersion2 : nopaxos::kVersion1;
 }
 
-bool RoleKeys::began_at_version_3() const { return naming.back().value == kVersion3Mark; }
+bool RoleKeys::began_at_version_3() const { return version_marked_in(naming).has_value(); }
+
+nopaxos::ClusterVersion RoleKeys::first_served_version() const {
+  return version_marked_in(naming).value_or(nopaxos::kOldestServedVersion);
+}
 
 void Keyring::add_key() {
   if (keys.back().has_roles()) return add_key_with_roles();

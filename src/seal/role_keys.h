@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/callers.h"
+#include "protocol/cluster_config.h"
 #include "seal/crypto.h"
 
 namespace tidelock::seal {
@@ -86,8 +87,10 @@ struct RoleKeys {
   [[nodiscard]] bool has(const KeyShare& key) const;
   // It has that credential's right to read. If the current key has roles, it has no other.
   [[nodiscard]] PrincipalKey issue_for_reading(nopaxos::Credential credential) const;
-  [[nodiscard]] WordHash secret_hash() const;  // For leases::hash_secrets().
-  [[nodiscard]] bool began_at_version_3() const;
+  [[nodiscard]] WordHash secret_hash() const;     // For leases::hash_secrets().
+  [[nodiscard]] bool began_at_version_3() const;  // Or at a later one.
+  // The version of a log that begins anew under these keys.
+  [[nodiscard]] nopaxos::ClusterVersion first_served_version() const;
 
   friend bool operator==(const RoleKeys&, const RoleKeys&) = default;
 };

@@ -22,24 +22,30 @@ bool RequestQueue::push(Priority priority, ByteView requests, Confinement confin
   return valid == requests.size();
 }
 
-RequestCounts RequestQueue::pop(Bytes& batch, std::size_t room) {
+RequestCounts RequestQueue::peek(BatchWriter& batch) const {
   std::array order = kUrgentFirst;
-  if (++batches_ % ordinary_first_every_ == 0) std::ranges::reverse(order);
+  if ((batches_ + 1) % ordinary_first_every_ == 0) std::ranges::reverse(order);
 
-  RequestCounts popped;
+  RequestCounts added;
   for (const Priority priority : order) {
+    ByteView waiting = lanes_[priority].waiting();
+    for (const std::size_t size : lanes_[priority].sizes) {
+      if (!batch.add(waiting.substr(0, size))) break;
+      waiting.remove_prefix(size);
+      ++added[priority];
+    }
+  }
+  return added;
+}
+
+RequestCounts RequestQueue::pop(BatchWriter& batch) {
+  const RequestCounts popped = peek(batch);
+  ++batches_;
+  for (const Priority priority : kUrgentFirst) {
     Lane& lane = lanes_[priority];
-    if (popped.urgent + popped.ordinary == 0 && !lane.sizes.empty()) {
-      room = std::max<std::size_t>(room, lane.sizes.front());
+    for (std::uint64_t left = popped[priority]; left > 0; --left, lane.sizes.pop_front()) {
+      lane.popped_bytes += lane.sizes.front();
     }
-    std::size_t bytes = 0;
-    for (; !lane.sizes.empty() && bytes + lane.sizes.front() <= room; lane.sizes.pop_front()) {
-      bytes += lane.sizes.front();
-      ++popped[priority];
-    }
-    batch += lane.waiting().substr(0, bytes);
-    room -= bytes;
-    lane.popped_bytes += bytes;
     if (lane.popped_bytes > lane.requests.size() / 2) {
       lane.requests.erase(0, std::exchange(lane.popped_bytes, 0));
     }

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <deque>
 
-#include "protocol/batch.h"
+#include "protocol/batch_writer.h"
 #include "protocol/priority.h"
 #include "sequencer/confinement.h"
 
@@ -24,8 +24,10 @@ class RequestQueue {
   // `requests` is a concatenation of Requests. False if it is malformed or refused, or the queue is
   // full; then any or all of them may have been dropped.
   [[nodiscard]] bool push(Priority priority, ByteView requests, Confinement confinement = {});
-  // Appends to `batch` the next requests that fit `room`, or else one, and counts them.
-  RequestCounts pop(Bytes& batch, std::size_t room = kMaxPackedRequests);
+  // Moves into `batch` the next requests that fit it, and counts them.
+  RequestCounts pop(BatchWriter& batch);
+  // Adds the same requests to `batch`, but keeps them.
+  RequestCounts peek(BatchWriter& batch) const;
 
   [[nodiscard]] const RequestCounts& pushed() const { return pushed_; }  // Since the start.
   [[nodiscard]] bool empty() const { return count() == 0; }

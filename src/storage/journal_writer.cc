@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/parsed_batch.h"
 #include "storage/incidents.h"
 #include "storage/salvage.h"
 
@@ -67,6 +68,11 @@ void JournalWriter::raise_version_for(Entries entries) {
   for (const nopaxos::LoggedEntry* logged : entries) {
     const auto* config = config_in(logged->entry);
     if (config != nullptr) raise_version(config->version);
+    // A replica that has missed the change of view logs these without the configuration.
+    const auto* stamped = std::get_if<nopaxos::Stamped>(&logged->entry);
+    if (stamped && nopaxos::encoding_of(stamped->batch) == nopaxos::BatchEncoding::kCompact) {
+      raise_version(nopaxos::kVersion4);
+    }
   }
 }
 
@@ -164,7 +170,9 @@ nopaxos::WriteNumber JournalWriter::write(const Standing& standing, Slot keep, E
 }
 
 DiskWrite JournalWriter::next_frame(FrameHead& head, Entries& entries) {
-  const bool compress = version_ >= nopaxos::kVersion2 && scale_ > 1;
+  // Compact batches shrink too little to be worth the time.
+  const bool compress =
+      version_ >= nopaxos::kVersion2 && version_ < nopaxos::kVersion4 && scale_ > 1;
   // Entries are taken by their plain size. So they would fill a segment's end with ever smaller
   // compressed frames, each of which takes a sync.
   const std::size_t least_room =

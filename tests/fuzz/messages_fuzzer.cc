@@ -3,8 +3,10 @@
 
 #include "fuzz/input.h"
 #include "leases/validation.h"
+#include "protocol/batch_writer.h"
 #include "protocol/client_messages.h"
 #include "protocol/messages.h"
+#include "protocol/parsed_batch.h"
 #include "server/reports.h"
 #include "wire/protobuf.h"
 
@@ -37,6 +39,22 @@ void settles(ByteView bytes) {
   check(again && wire::protobuf::encode(*again) == ours, "we can read what we write");
 }
 
+// Whichever encoding a batch has, its requests come back the same from a compact one.
+void keeps_its_requests(ByteView bytes) {
+  const nopaxos::ParsedBatch batch(bytes);
+  nopaxos::BatchWriter writer;
+  writer.begin(nopaxos::BatchEncoding::kCompact, batch.header(), {});
+  Bytes written;
+  for (const nopaxos::Request& request : batch.requests()) {
+    const Bytes encoded = wire::encode(request);
+    if (request.body.size() <= nopaxos::kMaxRequestBody && writer.add(encoded)) written += encoded;
+  }
+  const nopaxos::ParsedBatch again(writer.finish());
+  Bytes read;
+  for (const nopaxos::Request& request : again.requests()) wire::put(read, request);
+  check(again.is_whole() && read == written, "a compact batch gives back its requests");
+}
+
 constexpr std::array kDecoders{round_trip<nopaxos::Message>,
                                round_trip<nopaxos::ToFrontend>,
                                round_trip<nopaxos::ToClient>,
@@ -48,7 +66,9 @@ constexpr std::array kDecoders{round_trip<nopaxos::Message>,
                                round_trip<leases::Result>,
                                round_trip<leases::Notice>,
                                settles<server::Numbered<server::Order>>,
-                               settles<server::Numbered<server::Report>>};
+                               settles<server::Numbered<server::Report>>,
+                               round_trip<nopaxos::PlacedPart>,
+                               keeps_its_requests};
 
 }  // namespace
 

@@ -160,11 +160,11 @@ class StoredCluster(Configured):
             self.ask("get", "job/1", "--key", key)
         self.assertIn("revoked", self.tidelock("get", "job/1", "--key", "leaked.key", "--timeout", "60s").stderr)
         self.assertGreater(self.ask("redeem", self.facts["ticket"])[0]["token"], self.last_token)
-        self.assert_serves_at_version_3()
+        self.assert_serves_at_version(3)
 
-    def assert_serves_at_version_3(self):
+    def assert_serves_at_version(self, version):
         if not os.environ.get("GOLDEN_RECORDS"):
-            eventually(lambda: json.loads(self.tidelock("upgrade", "status", "--json").stdout)["cluster_version"] == 3)
+            eventually(lambda: json.loads(self.tidelock("upgrade", "status", "--json").stdout)["cluster_version"] == version)
 
     def test_its_backup_is_restored(self):
         self.assertIn(self.backup_holds, self.must("check-backup", "backup"))
@@ -175,7 +175,7 @@ class StoredCluster(Configured):
         self.must("restore", "backup")
         self.start()
         self.assert_includes(self.ask("principals"), self.facts["principals"], TIMELY | {"leases", "waiters"})
-        self.assert_serves_at_version_3()
+        self.assert_serves_at_version(4)
 
 
 class StoredClusterOfVersion2(StoredCluster):

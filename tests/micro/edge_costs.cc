@@ -18,6 +18,7 @@
 
 #include "leases/operations.h"
 #include "net/clock.h"
+#include "protocol/parsed_batch.h"
 #include "seal/client_channel.h"
 #include "seal/key_file.h"
 #include "server/peer_port.h"
@@ -82,15 +83,13 @@ class FakeReplica final : PeerPort::Listener {
   }
 
   void execute(const Stamp& stamp) {
-    wire::Cursor in(stamp.batch);
-    BatchHeader header;
-    wire::get(in, header);
+    batch_.parse(stamp.batch);
     outputs_.clear();
-    wire::decode_each<Request>(in.rest(), [&](const Request& request) {
+    for (const Request& request : batch_.requests()) {
       const ConnectionId connection = request.caller.connection;
       const ByteView result = connection == kFrontendsConnection ? principals_ : renewed_;
       wire::put(outputs_, Output{connection, request.call, result});
-    });
+    }
     port_.send(kSequencer, Results{kView, session_.number, stamp.slot, 0, 1, outputs_});
   }
 
@@ -104,6 +103,7 @@ class FakeReplica final : PeerPort::Listener {
   Slot received_, writing_, voted_, saved_;
   Duration heard_{};
   Instant ping_at_, synced_at_;
+  ParsedBatch batch_;
   Bytes principals_, outputs_;
   Bytes renewed_ = wire::encode<leases::Result>(leases::Renewed{30s});
 };

@@ -14,7 +14,7 @@
 #include "net/clock.h"
 #include "net/entropy.h"
 #include "nopaxos/execution_stage.h"
-#include "protocol/parse_batch.h"
+#include "protocol/parsed_batch.h"
 #include "server/disk_options.h"
 #include "storage/checksum.h"
 #include "storage/storage.h"
@@ -65,21 +65,22 @@ struct Contents {
   void add(const Entry& entry) {
     const auto* stamped = std::get_if<nopaxos::Stamped>(&entry);
     if (stamped == nullptr) return;
-    const auto times = nopaxos::parse_batch(stamped->batch, [&](const nopaxos::Request& request) {
+    const nopaxos::ParsedBatch batch(stamped->batch);
+    for (const nopaxos::Request& request : batch.requests()) {
       const leases::Request decoded = wire::decode<leases::Request>(request.body).value();
       const auto* write = std::get_if<leases::Write>(&decoded);
       ++requests;
       ++kinds[write != nullptr ? fmt::format("operation {}", write->operation.index())
                                : fmt::format("request {}", decoded.index())];
-    });
-    if (stamped->batch.size() > nopaxos::kMaxBatch / 2) last_busy = times->date.value();
+    }
+    if (batch.plain_bytes() > nopaxos::kMaxBatch / 2) last_busy = batch.date().value();
   }
 };
 
 nopaxos::WallTime date_of(const Entry& entry) {
   const auto* stamped = std::get_if<nopaxos::Stamped>(&entry);
   if (stamped == nullptr) return {};
-  return nopaxos::parse_batch(stamped->batch, [](const auto&) {})->date.value();
+  return nopaxos::ParsedBatch(stamped->batch).date().value();
 }
 
 // A profiler can select this function's calls.

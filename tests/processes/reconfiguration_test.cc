@@ -43,21 +43,32 @@ class Reconfiguring : public Losing {
   }
 };
 
-TEST_F(Reconfiguring, ALiftedClusterNeedsNoFinalize) {
+TEST_F(Reconfiguring, FinalizeNamesASilentServerAndThenTurnsOnTheNewVersion) {
   lift_from_version_1();
-  EXPECT_THAT(tidelock("upgrade finalize"), Exits(0, "was already finalized"));
+  ASSERT_THAT(tidelock("acquire held --ttl 10m"), Exits(0, ""));
   EXPECT_THAT(tidelock("set-limit max_leases 5"), Exits(0, "max_leases is now 5"));
-  EXPECT_EQ(back_up("backup"), "tidelock backup 9");
+  EXPECT_EQ(back_up("before"), "tidelock backup 9");
+  stop({3});
+  EXPECT_THAT(tidelock("upgrade finalize"), Exits(1, "replica 3 is silent"));
+  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 3 of 4; rolling"));
+  run({3});
+  await_health();
+
+  EXPECT_THAT(tidelock("upgrade finalize"), Exits(0, "is now finalized"));
+  EXPECT_THAT(tidelock("upgrade finalize"), Exits(0, "was already finalized"));
+  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 4 of 4; finalized"));
+  EXPECT_EQ(back_up("after"), "tidelock backup 10");
+  EXPECT_EQ(client->get("held").wait()->holder_count, 1);
 }
 
-TEST_F(Reconfiguring, NewDisksUnderTheKeysOfVersion1BeginAtTheLatestVersion) {
+TEST_F(Reconfiguring, NewDisksUnderTheKeysOfVersion1BeginAtTheOldestServedVersion) {
   create_config(file, config);
   create_cluster_key(config, seal::Roles::kWithout);
   create_client_key(config);
   ASSERT_THAT(tidelock("init"), Exits(0, "created"));
   cluster.emplace(file, config, LocalCluster::Options{servers_program});
   const ClusterStatus status = cluster->await(&ClusterStatus::serving, 60s);
-  EXPECT_EQ(status.replicas[*status.leader()]->config.version, nopaxos::kLatestVersion);
+  EXPECT_EQ(status.replicas[*status.leader()]->config.version, nopaxos::kOldestServedVersion);
 }
 
 TEST_F(Reconfiguring, TheLogsLimitsOutrankEditedFilesEvenOnAnEmptyReplica) {
@@ -127,7 +138,7 @@ TEST_F(Reconfiguring, AnAcceptedLossKeepsTheLimitsAndWaitsOutTheHighestMaxTtl) {
   EXPECT_THAT(accept_loss(), Exits(0, "known here is 1h40m,"));
   // Replica 0 made the new history's first snapshot, and the others fetched it.
   const ClusterStatus after = cluster->await(&ClusterStatus::serving, 60s);
-  EXPECT_EQ(after.replicas[0].value().config.version, nopaxos::kVersion3);
+  EXPECT_EQ(after.replicas[0].value().config.version, nopaxos::kLatestVersion);
   EXPECT_THAT(tidelock("limits --json"), Exits(0, R"("max_ttl_ms":1000,)"));
   EXPECT_THAT(tidelock("limits --json"), Exits(0, R"("max_leases":25000000,)"));
   EXPECT_THAT(tidelock("principals --json"), Exits(0, R"("max_leases":22000000,)"));
@@ -137,7 +148,7 @@ TEST_F(Reconfiguring, ARestoreKeepsTheLimitsAndWaitsOutAMaxTtlThatWasRaisedAfter
   config.limits.max_ttl = 1min;
   start();
   ASSERT_THAT(tidelock("set-limit max_waiters 77"), Exits(0, ""));
-  ASSERT_EQ(back_up("backup"), "tidelock backup 9");
+  ASSERT_EQ(back_up("backup"), "tidelock backup 10");
   ASSERT_THAT(tidelock("set-limit max_ttl 100m"), Exits(0, ""));
   client.reset();
   cluster.reset();

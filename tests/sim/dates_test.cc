@@ -1,5 +1,5 @@
 // The dates of changes, on which `tidelock audit` relies.
-#include "protocol/parse_batch.h"
+#include "protocol/parsed_batch.h"
 #include "sim/story.h"
 
 namespace tidelock::sim {
@@ -15,7 +15,7 @@ TEST(Dates, EveryBatchHasItsOwnThoughItIsFullOrBeginsASession) {
   std::size_t misdated = 0;
   cluster.trap(carrying<Stamp>() && to(cluster.leader()) && Filter{[&](const Packet& packet) {
                  const Stamp stamp = std::get<Stamp>(*wire::decode<Message>(*packet.bytes));
-                 const std::optional date = parse_batch(stamp.batch, [](const Request&) {})->date;
+                 const std::optional date = ParsedBatch(stamp.batch).date();
                  largest = std::max(largest, stamp.batch.size());
                  misdated += !date || wall_time_of(cluster.world().date()) - *date > 5ms ? 1 : 0;
                  return false;

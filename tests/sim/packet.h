@@ -97,6 +97,11 @@ Filter carrying() {
   return carrying(nopaxos::Message(Message{}).index());
 }
 
+// Of slots, whichever encoding their batches have.
+inline Filter carrying_results() {
+  return carrying<nopaxos::Results>() || carrying<nopaxos::PlacedResults>();
+}
+
 template <class Message>
 Filter carrying(std::predicate<const Message&> auto such_that) {
   return carrying<Message>() && Filter{[=](const Packet& packet) {

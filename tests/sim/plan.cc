@@ -95,7 +95,7 @@ leases::Limits draw_limits(Random& random) {
 
 nopaxos::ClusterVersion draw_disks_version(Random& random) {
   const nopaxos::ClusterVersion drawn = nopaxos::kVersion1 + random.below(8);
-  return drawn < nopaxos::kOldestServedVersion ? drawn : nopaxos::kLatestVersion;
+  return std::min(drawn, nopaxos::kLatestVersion);
 }
 
 Weather draw_storm(Random& random, Weather weather) {

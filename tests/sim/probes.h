@@ -20,6 +20,8 @@ inline constexpr auto kProbeNames = std::to_array<std::string_view>({
     "stopped by its disk",
     "loss abandoned",
     "old cluster lifted",
+    "upgrade finalized",
+    "compact batch",
     "configuration changed",
     "operator trusted the disks",
 

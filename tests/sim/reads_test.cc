@@ -66,7 +66,7 @@ TEST_F(UnloggedRead, DoesNotSeeARequestThatBecameANoOpBehindItsFollowersBack) {
   ReplicaHost& follower = serving_follower();
   cluster.trap(to(cluster.leader()) && stamp_of("Ada!"));
   cluster.trap(to(follower) && carrying<nopaxos::GapCommit>());
-  cluster.trap(carrying<nopaxos::Results>());  // If it knew of the loss, the sequencer would log.
+  cluster.trap(carrying_results());  // If it knew of the loss, the sequencer would log.
   const SingleAttempt attempt(cluster, ada, "Ada!");
   run_until_counted(cluster, Event::kNoOpDecided);
   cluster.run_for(3ms);

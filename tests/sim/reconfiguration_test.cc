@@ -1,5 +1,6 @@
 // The cluster's version and limits change through the log.
 #include "leases/logged_limits.h"
+#include "protocol/parsed_batch.h"
 #include "sim/story.h"
 
 namespace tidelock::sim {
@@ -37,6 +38,75 @@ TEST(Reconfiguration, AChangeKeepsTheLeaderTheSessionAndEveryLease) {
   run_until_all_have_config(cluster, {2});
   EXPECT_EQ(&cluster.leader(), &leader);
   EXPECT_TRUE(still_held(cluster, held));
+}
+
+void watch_for_compact_batches(Cluster& cluster, bool& seen) {
+  cluster.trap(carrying<nopaxos::Stamp>([&seen](const nopaxos::Stamp& stamp) {
+    seen |= nopaxos::encoding_of(stamp.batch) == nopaxos::BatchEncoding::kCompact;
+    return false;
+  }));
+}
+
+TEST(Reconfiguration, AClusterKeepsTheVersionOfItsFirstDisksUntilItIsFinalized) {
+  Cluster cluster({.disks_version = nopaxos::kVersion3});
+  Trap& new_messages =
+      cluster.trap(carrying<nopaxos::PlacedResults>() || carrying<nopaxos::VersionSaved>());
+  bool is_compact = false;
+  watch_for_compact_batches(cluster, is_compact);
+  const CallPtr held = cluster.await(cluster.add_client().acquire("printer"));
+  ASSERT_EQ(cluster.leader().set_limits({.max_leases = 1}), std::nullopt);
+  run_until_all_have_config(cluster, {2});
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.leader().replica().config().version, nopaxos::kVersion3);
+  EXPECT_FALSE(new_messages.sprung());
+  EXPECT_FALSE(is_compact);
+  new_messages.lift();
+
+  const NoFailover no_failover(cluster, {nopaxos::Reason::kReconfigured});
+  ASSERT_EQ(cluster.leader().finalize(), std::nullopt);
+  run_until_all_have_config(cluster, {3});
+  EXPECT_EQ(cluster.leader().replica().config().version, nopaxos::kVersion4);
+  cluster.eventually("batches are compact", [&] { return is_compact; });
+  EXPECT_TRUE(still_held(cluster, held));
+  EXPECT_FALSE(is_granted_now(cluster, "scanner"));
+}
+
+TEST(Reconfiguration, ALeaderUndoesAFinalizeThatOnlyItHad) {
+  Cluster cluster({.disks_version = nopaxos::kVersion3});
+  bool is_compact = false;
+  watch_for_compact_batches(cluster, is_compact);
+  const CallPtr held = cluster.await(cluster.add_client().acquire("printer"));
+  ReplicaHost& leader = cluster.leader();
+  const Trap& entries = cluster.trap(config_entries());
+  ASSERT_EQ(leader.finalize(), std::nullopt);
+  run_until_sprung(cluster, entries);
+  cluster.run_for(20ms);  // It has the sequencer's stamps meanwhile, and may answer them.
+  cluster.trap(touching(leader));
+  run_until_deposed(cluster, leader);
+  EXPECT_TRUE(is_granted_now(cluster, "scanner"));
+  ASSERT_EQ(leader.replica().config().version, nopaxos::kVersion4);
+  EXPECT_FALSE(is_compact);
+  cluster.heal();
+  cluster.settle();
+  EXPECT_EQ(leader.replica().config().version, nopaxos::kVersion3);
+
+  ASSERT_EQ(cluster.leader().finalize(), std::nullopt);
+  run_until_all_have_config(cluster, {2});
+  EXPECT_TRUE(still_held(cluster, held));
+}
+
+// A sequencer of release 0.4.0 can decode neither message.
+TEST(Reconfiguration, ASequencerThatKnowsNothingOfVersion4GoesOnServing) {
+  Cluster cluster({.disks_version = nopaxos::kVersion3});
+  const Trap& news = cluster.trap(carrying<nopaxos::VersionSaved>());
+  const Trap& results = cluster.trap(carrying<nopaxos::PlacedResults>());
+  const NoFailover no_failover(cluster, {nopaxos::Reason::kReconfigured});
+  ASSERT_EQ(cluster.leader().finalize(), std::nullopt);
+  run_until_sprung(cluster, news);
+  cluster.run_for(1s);
+  EXPECT_TRUE(is_granted_now(cluster, "printer"));
+  EXPECT_FALSE(is_granted_now(cluster, "printer"));
+  EXPECT_FALSE(results.sprung());
 }
 
 TEST(Reconfiguration, ALimitOutlivesAnEmptyDiskAndAPowerCutOfAll) {

@@ -7,7 +7,7 @@
 
 #include "leases/operations.h"
 #include "protocol/entry.h"
-#include "protocol/parse_batch.h"
+#include "protocol/parsed_batch.h"
 #include "sim/timeline.h"
 
 namespace tidelock::sim {
@@ -60,13 +60,14 @@ class SteadyLoss {
   bool harms_no_holder(ByteView batch) {
     bool has_large = false;
     bool loses_again = false;
-    nopaxos::parse_batch(batch, [&](const nopaxos::Request& request) {
+    const nopaxos::ParsedBatch parsed(batch);
+    for (const nopaxos::Request& request : parsed.requests()) {
       if (is_renewal(request)) {
         loses_again |= !lost_renewals_.insert(wire::encode(request.caller.connection)).second;
       } else {
         has_large |= is_large(request);
       }
-    });
+    }
     return has_large && !loses_again;
   }
 

@@ -18,8 +18,9 @@ class ResultsWindow {
   void keep(Slot slot, PackedOutputs& outputs);
   void forget_through(Slot answered);
   // For a slot that it does not hold it sends zero parts, and the frontends forward its requests
-  // again.
-  void send(Slot slot, const View& view, const Session& session) const;
+  // again. The results of compact batches share datagrams, so the last of them wait for flush().
+  void send(Slot slot, const View& view, const Session& session);
+  void flush(const View& view, const Session& session);
   void clear() { slots_.clear(); }
 
  private:
@@ -32,6 +33,7 @@ class ResultsWindow {
   std::size_t max_slots_;
   std::deque<Kept> slots_;
   std::vector<PackedOutputs> spare_;
+  Bytes unsent_;  // PlacedParts.
 };
 
 }  // namespace tidelock::nopaxos

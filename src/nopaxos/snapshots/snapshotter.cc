@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wire/codec.h"
+#include "protocol/parsed_batch.h"
 
 namespace tidelock::nopaxos {
 namespace {
@@ -119,9 +119,7 @@ bool Snapshotter::has_turn(Duration round) const {
   const LoggedEntry* last = ledger_.log().find(ledger_.log().end());
   const auto* stamped = last != nullptr ? std::get_if<Stamped>(&last->entry) : nullptr;
   if (stamped == nullptr) return false;
-  BatchHeader header;
-  wire::Cursor in(stamped->batch);
-  wire::get(in, header);
+  const BatchHeader header = header_of(stamped->batch);
   int replicas = 1;
   int later = 0;
   context_.for_each_peer([&](ReplicaIndex peer) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/parsed_batch.h"
 #include "server/process/log.h"
 #include "storage/checksum.h"
 #include "wire/codec.h"
@@ -18,10 +19,8 @@ constexpr std::uint64_t kSlotsReadPerOrder = 4096;
 void for_each_request(const nopaxos::Entry& entry, const auto& use) {
   const auto* stamped = std::get_if<nopaxos::Stamped>(&entry);
   if (stamped == nullptr) return;
-  wire::Cursor batch(stamped->batch);
-  nopaxos::BatchHeader header;
-  wire::get(batch, header);
-  wire::decode_each<nopaxos::Request>(batch.rest(), use);
+  const nopaxos::ParsedBatch batch(stamped->batch);
+  for (const nopaxos::Request& request : batch.requests()) use(request);
 }
 
 // The state has all the saved writes up to here. A leader's may have unsaved ones too.

@@ -17,9 +17,10 @@ Bytes request(std::size_t body_size, char filler = 'x') {
 
 struct Requests : testing::Test {
   Bytes pop() {
-    Bytes batch;
+    BatchWriter batch;
+    batch.begin(BatchEncoding::kPlain, {}, {});
     popped = queue.pop(batch);
-    return batch;
+    return Bytes(batch.finish().substr(wire::encode(BatchHeader{}).size()));
   }
 
   RequestQueue queue{8};

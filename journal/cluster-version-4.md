@@ -1,0 +1,148 @@
+# Cluster version 4
+
+Version 4 may change until 0.5.0 is released. This file keeps its list, and says why each format is as it is.
+
+## The list
+
+| change | state |
+|---|---|
+| Compact batches | built |
+| Results by place, several slots to a datagram, with no padding | built |
+| Disk format 14, backup format 10, and a mark in new keys | built. The files' layouts are those of version 3. |
+| The journal is not compressed | built |
+| Lanes by name | to come. Tokens may then differ by larger steps. |
+| One bit of doubt in each batch | to come. The batch's mark has seven free bits. |
+| Permanent records, committed in parts | to come. A part is an ordinary request. |
+| Compact `Forward`s and `Answers` | designed below. They need no cluster version. |
+| Messages in pieces, for a small MTU | decided below. It needs no format of the log. |
+
+## The problem
+
+On separate machines the sequencer's link was the limit. It carried 520 bytes for each operation of `region`: five copies of each stamp, the results,
+and the proxies' calls and answers. A slot held 25 requests, and every loop pays for each slot. The aim was 220 bytes, and a third off each loop.
+
+**The aim of 220 bytes is missed.** The link now carries 364, and the last section says where the rest is.
+
+## The traffic
+
+The logs are those of `tidelock bench --folder` at a fifth of the rate, on a busy machine, with 500,000 preloaded leases: 1.2 million requests from six
+steady seconds of each.
+
+| | renewals | acquires | releases | keep-alives | logged reads |
+|---|---|---|---|---|---|
+| `region` | 70%, of 24 bytes | 16%, of 64 | 7%, of 23 | 1% | 6% |
+| `region-churn` | none | 39%, of 73 | 26%, of 23 | 35%, of 17 | none |
+
+Most of these clients share a few connections, as behind gateways. A client with its own connection costs 17 bytes in every batch, in any encoding below.
+
+## Batches
+
+Each row adds to the one above, until the rule. Cells are bytes for each request, with the requests in a full slot. c58d09ef has the program.
+
+| encoding | `region` | `region-churn` | |
+|---|---|---|---|
+| plain | 51.6 (25) | 62.3 (20) | |
+| each caller once | 43.4 | 58.6 | taken |
+| calls as steps | 41.8 | 57.8 | taken |
+| writes and keep-alives without their tags and what they acknowledge | 38.4 | 56.1 | only for renewals and releases |
+| tokens as steps | 34.5 | 55.0 | taken |
+| clients as steps | 34.5 (37) | 54.9 (23) | taken: after a restore or a loss, a client's id has eight bytes |
+| --- | | | |
+| and credentials only when they change | 34.1 | 54.2 | as steps, which keeps them to one byte |
+| and names that share a prefix with the last | 34.1 | 53.8 | no: every acquire would be copied to be read |
+| with tokens 16 times as far apart; 256 times | 35.2; 35.5 | 55.0; 55.2 | the price of lanes |
+| with 1,100 bytes in a batch | 34.7 (31) | 54.9 (19) | the price of a small MTU |
+| with 255 requests in a batch, not 64 | 34.5 | 54.9 | no: the bound keeps a slot's worst time |
+| LZ4 of each plain batch instead | 40.6 | 53.4 | no: it cannot tell whether the next request fits |
+
+The rows that lost were counted and not timed. What was built, by `tests/micro/batch_costs` on another 20,000 requests of each log, with headers:
+
+| | bytes | ns to write, in the sequencer | ns to read, in execution |
+|---|---|---|---|
+| `region`: plain, compact | 52.7, 37.2 | 7, 35 | 9, 21 |
+| `region-churn`: plain, compact | 63.2, 54.0 | 9, 32 | 10, 15 |
+
+So execution, which is the group's limit, pays 5 to 12 ns more for each request. That is why only renewals and releases are rewritten: any other body is executed from
+where it lies. The parser writes the old body back, so the lease machine knows one encoding. Decoding straight to its `ShortWrite` would win those 12 ns back, and more.
+
+**A wrong guess:** that a compact request takes 27 bytes, as it had in a prototype. That was for renewals alone, from few connections. Secrets, values and connections are random.
+
+[`compact_batch.h`](../src/protocol/compact_batch.h) has the format:
+
+```
+batch   80 00 | clock | withheld | date or 0 | item...
+item    head | caller and call | body
+head    5 bits: 0 for a new caller, or the Nth of this batch; 2 bits: whole, renewal or release; 1 bit: `acknowledged` follows
+caller  new: 16 bytes of connection, a step of credential, and the call. Known: a step from its last call.
+body    whole: its length and bytes. Otherwise a step of client, the number, a step of token, and 8 bytes of secret.
+```
+
+- **A batch says which encoding it has.** A plain one begins with a varint, and `80 00` is no varint. A new kind of `Entry` would have needed a second `Stamp` too,
+  and choosing by the log's version would have stopped a sequencer of 0.4.0 from serving after a finalize.
+- **It decodes by itself,** since any other slot may become a no-op. Numbering the connections for a whole session would save another 6 and 10 bytes (estimated),
+  but snapshots, repairs and the tails of `accept-loss` would all need that table.
+- **Connections keep all 16 bytes.** They decide who owns a client.
+- **Any body comes back whole.** The lease machine's tags only decide the size, so a later change of requests cannot make the format wrong.
+
+## Results
+
+An output repeated its connection and call, which the sequencer knows, and a datagram of over 650 bytes was padded to 1,452 so that it could join a train.
+Now an output is its request's place in the batch and its body. A notice, or an answer out of order, is named in full.
+
+Each part carries the hash of its batch. A place in any other batch would give one client another's grant, and only the session's number would stand against
+that. It costs a quarter of a byte for each request. Leaving out the place of an answer that follows the last one would save one byte in 364, and was not built.
+
+Results are by place exactly when their batch is compact. So a sequencer of 0.4.0 gets none.
+
+## The change of version
+
+A replica of 0.4.0 would vote for a compact batch, and skip it as malformed. So a session begins with plain batches. A leader that gets one, and has version 4
+*saved*, sends `VersionSaved`, and only then does the sequencer change over. By then no older replica can be in any view. A sequencer of 0.4.0 drops the message,
+counts it as malformed, and goes on serving. The simulator checks that no batch is compact before the version is saved.
+
+- A replica that missed the finalize can still log compact batches in its old view. So one of those raises its disk's format, as the configuration does.
+- New keys have both marks. A frontend of 0.4.0 names its connections by the mark of version 3, and must name them as ours do.
+- With one version to serve, every new log had begun at the latest. It again begins at the version of its disks and keys, so 0.4.0 can run what its `init` made.
+- The sequencer's window, and the work between snapshots, are bounds on time. They count what a batch would take in the plain encoding.
+  Otherwise the frontends' windows, which follow the sequencer's, would have shrunk with the bytes.
+
+## The MTU
+
+An MTU of 1,280 over IPv6 leaves 1,232 bytes, and 1,173 after the seal and the charter. A stamp's own fields take up to 50, a batch's header 19 and a caller 37.
+So a body of over about 1,070 bytes cannot be sure to travel whole, and clients may send 1,200.
+
+| option | verdict |
+|---|---|
+| Lower the bound on requests | No. It breaks programs, and old logs, configurations and snapshots' chunks must still cross the same path. |
+| Split a request over slots | No. Either slot may become a no-op, and the machine would hold halves. |
+| IP fragments | No. Paths drop them, and Linux keeps half-lost ones for a minute, until it drops all. |
+| **Split a message into two sealed pieces, below the protocol** | Yes. |
+
+**No format knows the MTU.** `kMaxMessage` bounds a message, and not a datagram. A sender fills its batches to what the path takes, which `BatchRoom` already
+does, and sends a larger request alone. The channel cuts any message that is still too long in two. The receiver keeps one first piece for each sender and drops it at
+the next, so nothing piles up. To lose either piece is to lose the message, which the protocol already bears. Clients need the same, in their own protocol's next version.
+
+**The pieces are not built,** and stamps are still padded to 1,452 bytes. `PlacedResults` always fit 1,280. A commit's parts should have at most 1,050 bytes, not 1,100, so that they never need pieces.
+
+## What the link carries
+
+Bytes for each operation, with IPv4 headers, counted at `sendmmsg`. There were four proxies and 1% loss, at 0.15 of each workload's rate on a busy machine, one run each.
+Slots are fuller at the full rate.
+
+| | `region`: version 3 | 4 | `region-churn`: 3 | 4 |
+|---|---|---|---|---|
+| to the replicas: stamps and reads | 319 | 215 | 357 | 286 |
+| from them: results, votes and reads' results | 81 | 27 | 118 | 58 |
+| from the proxies | 71 | 72 | 79 | 80 |
+| to them | 51 | 51 | 67 | 67 |
+| **all** | **521** | **364** | **621** | **490** |
+| datagrams | 0.44 | 0.34 | 0.53 | 0.46 |
+
+What is left, estimated from those figures for `region`:
+
+| step | leaves |
+|---|---|
+| A `Forward` holds a compact batch with no clock, and an `Answers` names a call by its `Forward` and place. A bit in the `HeartbeatReply` turns that on. | 305 |
+| Three copies of a stamp, of which two are passed on | 220 |
+
+So no encoding reaches 220 with five copies: the stamps alone take nearly that. The first step also moves no work off the sequencer, which must still sort reads from writes.

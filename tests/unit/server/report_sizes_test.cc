@@ -8,6 +8,7 @@
 #include "server/operator_codec.h"
 #include "wire/codec.h"
 #include "wire/limits.h"
+#include "wire/protobuf.h"
 
 namespace tidelock::server {
 namespace {
@@ -48,10 +49,9 @@ FrontendReport busy_frontend() {
 std::size_t size_of(const Report& report) {
   Numbered<Report> numbered{{kLargeCount}, report};
   numbered.challenge = {std::numeric_limits<std::uint64_t>::max(), Instant::max()};
-  const Bytes protobuf = encode_report(numbered, {.extension = "an order"});
-  const Bytes previous = encode_report(numbered, {});
-  EXPECT_TRUE(decode_report(protobuf) && decode_report(previous));
-  return std::max(protobuf.size(), previous.size());
+  const Bytes encoded = encode_report(numbered);
+  EXPECT_TRUE(decode_report(encoded));
+  return encoded.size();
 }
 
 TEST(ReportSizes, TheLargestOfASequencerFits) {
@@ -122,6 +122,21 @@ TEST(ReportSizes, AnAcceptedLossWithTheLongestMemberListFits) {
   Bytes datagram;
   seal_order(channel, nopaxos::replica_node(0), order, datagram);
   EXPECT_LE(datagram.size(), wire::kMaxDatagram);
+}
+
+TEST(ReportSizes, APieceOfATailOrOfTheHoldsFits) {
+  TailReport piece{.piece = Bytes(kMaxTailPiece, 'p')};
+  GiveHolds give{.piece = piece.piece};
+  Challenge challenge;
+  inflate(piece);
+  inflate(give);
+  inflate(challenge);
+  seal::PeerChannel channel(seal::Keyring::generate(), std::nullopt);
+  Bytes datagram;
+  seal_order(channel, nopaxos::replica_node(0), {{kLargeCount}, give, challenge}, datagram);
+  EXPECT_LE(datagram.size(), wire::kMaxDatagram);
+  EXPECT_LT(wire::protobuf::encode(Numbered<Report>{{kLargeCount}, piece, challenge}).size() + 2,
+            wire::kMaxMessage);
 }
 
 TEST(ReportSizes, TheListOfAllProxiesFitsWithIpv6) {

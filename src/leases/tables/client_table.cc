@@ -293,7 +293,6 @@ const Client& ClientTable::index(const Client& client) {
 
 void ClientTable::count(const Client& client) {
   by_owner_.add(client.owner());
-  possibly_old_ += client.may_be_old();
   if (client.guest) guests_.add(client.owner());
   results_.add(client.owner(), client.results.size());
 }
@@ -301,7 +300,6 @@ void ClientTable::count(const Client& client) {
 void ClientTable::remove(const Client& client) {
   results_.remove(client.owner(), client.unacknowledged().size());
   by_owner_.remove(client.owner());
-  possibly_old_ -= client.may_be_old();
   if (client.guest) guests_.remove(client.owner());
   by_origin_.erase(client);
   by_id_.erase(client);

@@ -124,11 +124,13 @@ ByteView ShortPath::renew(const nopaxos::Caller& caller, const Client& client,
   if (client.guest || !is_valid_name(write.name) || write.value.size() > kMaxValue ||
       write.limit < kExclusive || write.limit > kShared || write.wait > longest_wait ||
       !is_plainly_allowed(write, 0ms) ||
-      (checks_names_ && !account_->policy.allows(Right::kHold, write.name)) ||
-      state_.claims.names().by_text().find(write.name, write.hash) != nullptr ||
-      !state_.registrar.has_room_for_one(who)) {
+      (checks_names_ && !account_->policy.allows(Right::kHold, write.name))) {
     return {};
   }
+  if (const Name* taken = state_.claims.names().by_text().find(write.name, write.hash)) {
+    return refuse(caller, client, write, *taken);
+  }
+  if (!state_.registrar.has_room_for_one(who)) return {};
   StoredResult* stored = begin(caller, client, write);
   if (stored == nullptr) return {};
 
@@ -139,6 +141,19 @@ ByteView ShortPath::renew(const nopaxos::Caller& caller, const Client& client,
     return wire::put_in_place(next + 1, granted);
   });
   return stored->reply;
+}
+
+ByteView ShortPath::refuse(const nopaxos::Caller& caller, const Client& client,
+                           const ShortWrite& write, const Name& taken) {
+  StoredResult* stored =
+      state_.registrar.plainly_refuses(taken, write) ? begin(caller, client, write) : nullptr;
+  if (stored == nullptr) return {};
+
+  state_.registrar.note_refusal(taken);
+  // Not the stored copy, whose block is seldom in the cache.
+  const ByteView reply = encode_busy(taken, state_.claims, state_.clock.now, busy_);
+  stored->reply.assign(reply);
+  return reply;
 }
 
 [[gnu::noinline, gnu::flatten]] ByteView ShortPath::release(const nopaxos::Caller& caller,

@@ -1,13 +1,17 @@
 #include "leases/tables/lookahead.h"
 
+#include <bit>
 #include <boost/pfr/core.hpp>
 
 #include "base/overloaded.h"
 #include "base/prefetch.h"
+#include "base/short_bytes.h"
 #include "leases/relay.h"
 
 namespace tidelock::leases {
 namespace {
+
+constexpr std::size_t kFewSeats = 16;
 
 void clear_all(auto& lists) {
   boost::pfr::for_each_field(lists, [](auto& list) { list.clear(); });
@@ -23,8 +27,9 @@ void Lookahead::note(const nopaxos::Caller& caller, const Request& request) {
                  },
                  [&](const KeepAlive& keep_alive) {
                    note(keep_alive.client);
-                   keys_.groups.push_back(
-                       groups_.by_key().prefetch({keep_alive.client, keep_alive.group}, burst_));
+                   keys_.keep_alives.push_back(
+                       {groups_.by_key().prefetch({keep_alive.client, keep_alive.group}, burst_),
+                        first_word(keep_alive.leases), first_word(keep_alive.places)});
                    for (const auto& join : keep_alive.joins)
                      note(join.handle.token, keys_.extended);
                  },
@@ -93,7 +98,7 @@ void Lookahead::fetch_rest(Token revision, std::span<ShortWrite> writes) {
   fetch_second_links(writes);
   fetch_third_links(writes);
   fetch_fourth_links();
-  if (!rows_.groups.empty()) fetch_lone_occupants();
+  fetch_seated_claims();
   clear_all(keys_);
   clear_all(rows_);
 }
@@ -107,7 +112,10 @@ void Lookahead::fetch_rows(const auto& index, const Hashes& hashes,
 }
 
 void Lookahead::fetch_second_links(std::span<ShortWrite> writes) {
-  fetch_rows(groups_.by_key(), keys_.groups, rows_.groups);
+  for (Kept& kept : keys_.keep_alives) {
+    kept.group = groups_.by_key().guess_by_hash(kept.hash);
+    burst_.add_row(kept.group);
+  }
   fetch_rows(claims_.by_token(), keys_.ended, rows_.ended);
   fetch_rows(claims_.names().by_text(), keys_.names, rows_.names);
   fetch_rows(claims_.by_token(), keys_.named, rows_.named);
@@ -131,9 +139,11 @@ void Lookahead::fetch_second_links(std::span<ShortWrite> writes) {
 }
 
 void Lookahead::fetch_third_links(std::span<const ShortWrite> writes) {
-  for (const SeatGroup* group : rows_.groups) {
-    for (std::size_t at = 0; at < group->seats.size(); at += kCacheLine / sizeof(Token)) {
-      burst_.add_line(&group->seats[at]);
+  std::erase_if(keys_.keep_alives, [](const Kept& kept) { return kept.group == nullptr; });
+  for (const Kept& kept : keys_.keep_alives) {
+    const auto& seats = kept.group->seats;
+    for (std::size_t at = 0; at < seats.size(); at += kCacheLine / sizeof(Token)) {
+      burst_.add_line(&seats[at]);
     }
   }
   for (const Claim* claim : rows_.ended) claims_.prefetch_to_remove(*claim, burst_);
@@ -163,23 +173,32 @@ void Lookahead::fetch_fourth_links() {
   for (const Name* name : rows_.names) {
     if (!name->holders.empty()) name->holders.front()->value.prefetch(burst_);
   }
+  for (const Kept& kept : keys_.keep_alives) note_seats(kept);
   burst_.issue();
 }
 
-// The Keeper overlaps the waits for a group's seats, which gains nothing if there is only one.
-void Lookahead::fetch_lone_occupants() {
-  keys_.named.clear();
-  rows_.named.clear();
-  for (const SeatGroup* group : rows_.groups) {
-    if (group->seats.size() == 1) note(group->seats.front(), keys_.named);
-  }
+// The Keeper overlaps the waits for one group's seats, which gains little if they are few.
+void Lookahead::note_seats(const Kept& kept) {
+  const auto& seats = kept.group->seats;
+  if (seats.size() > kFewSeats) return;
+  const auto note_all = [&](std::uint64_t mask, Hashes& list) {
+    for (mask &= (std::uint64_t{1} << seats.size()) - 1; mask != 0; mask &= mask - 1) {
+      note(seats[std::countr_zero(mask)], list);
+    }
+  };
+  note_all(kept.leases, keys_.seated_leases);
+  note_all(kept.places, keys_.seated_places);
+}
+
+void Lookahead::fetch_seated_claims() {
+  for (const ShortHash hash : keys_.seated_leases)
+    burst_.add_line(claims_.by_token().guess_by_hash(hash));
+  fetch_rows(claims_.by_token(), keys_.seated_places, rows_.places);
   burst_.issue();
-  fetch_rows(claims_.by_token(), keys_.named, rows_.named);
-  burst_.issue();
-  std::erase_if(rows_.named, [](const Claim* claim) { return claim->granted(); });
-  for (const Claim* place : rows_.named) prefetch_aligned_row(place->name);
-  for (const Claim* place : rows_.named) prefetch_row(place->name->line.get());
-  for (const Claim* place : rows_.named) place->name->line->prefetch();
+  std::erase_if(rows_.places, [](const Claim* claim) { return claim->granted(); });
+  for (const Claim* place : rows_.places) prefetch_aligned_row(place->name);
+  for (const Claim* place : rows_.places) prefetch_row(place->name->line.get());
+  for (const Claim* place : rows_.places) place->name->line->prefetch();
 }
 
 }  // namespace tidelock::leases

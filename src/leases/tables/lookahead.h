@@ -28,6 +28,12 @@ class Lookahead {
 
  private:
   using Hashes = std::vector<ShortHash>;
+  struct Kept {
+    ShortHash hash = 0;        // Of its group.
+    std::uint64_t leases = 0;  // The first words of its masks.
+    std::uint64_t places = 0;
+    const SeatGroup* group = nullptr;
+  };
 
   void note(ShortWrite& write);
   void note(ClientId client) { keys_.clients.push_back(clients_.by_id().prefetch(client, burst_)); }
@@ -43,7 +49,8 @@ class Lookahead {
   void fetch_second_links(std::span<ShortWrite> writes);
   void fetch_third_links(std::span<const ShortWrite> writes);
   void fetch_fourth_links();
-  void fetch_lone_occupants();
+  void note_seats(const Kept& kept);
+  void fetch_seated_claims();
 
   const ClientTable& clients_;
   const GroupTable& groups_;
@@ -51,18 +58,20 @@ class Lookahead {
 
   struct {
     Hashes clients;
-    Hashes groups;
+    std::vector<Kept> keep_alives;
     Hashes extended;  // Claims whose first cache line is enough.
     Hashes named;     // Claims that are needed whole, with their names.
     Hashes ended;     // The same, for those that may take their names with them.
     Hashes names;
+    Hashes seated_leases;
+    Hashes seated_places;
   } keys_;
   struct {
     std::vector<const Client*> clients;
-    std::vector<const SeatGroup*> groups;
     std::vector<const Claim*> named;
     std::vector<const Claim*> ended;
     std::vector<const Name*> names;
+    std::vector<const Claim*> places;
   } rows_;
   std::size_t acquired_ = 0;
   std::size_t enrolled_ = 0;

@@ -146,7 +146,6 @@ void Lookahead::fetch_third_links(std::span<const ShortWrite> writes) {
       burst_.add_line(&seats[at]);
     }
   }
-  for (const Claim* claim : rows_.ended) claims_.prefetch_to_remove(*claim, burst_);
   for (const Claim* claim : rows_.named) {
     burst_.add_row(claim->name);
     if (!claim->granted()) claim->value.prefetch(burst_);  // A Confirm may copy it.
@@ -155,11 +154,19 @@ void Lookahead::fetch_third_links(std::span<const ShortWrite> writes) {
     name->text.prefetch(burst_);
     burst_.add_row(name->holders.front());
   }
+  // The pool hands out the block that it was given last. So a reply or a value that is about to be
+  // freed is the next one to be written.
   const auto fetch_results = [&](const Client* client) {
-    if (client == nullptr || client->results.size() < 2) return;
+    if (client == nullptr || client->results.empty()) return;
+    if (client->results.capacity() == 1) return client->results.front().reply.prefetch(burst_);
+    if (client->results.size() < 2) return;
     burst_.add_line(&client->results.front());
     burst_.add_line(&client->results.back());
   };
+  for (const Claim* claim : rows_.ended) {
+    claims_.prefetch_to_remove(*claim, burst_);
+    claim->value.prefetch(burst_);
+  }
   for (const Client* client : rows_.clients) fetch_results(client);
   for (const ShortWrite& write : writes) {
     if (write.kind != ShortWrite::Kind::kNone) fetch_results(write.likely_client);

@@ -70,14 +70,18 @@ class Programs(Released):
             self.assertRegex(self.shell(f"{source}/out/fenced_store tidelock.toml"),
                              "(?s)Without the check.*CORRUPTED.*With the check.*rejected.*intact")
 
+
+class CProgramsOf03(Released):
+    release = "0.3.0"
+
     def test_the_c_example_built_with_its_own_header_runs_with_this_library(self):
-        source = unpack("0.3.0", self.folder)
+        source = unpack(self.release, self.folder)
         self.shell(f"cc -I {source}/include {source}/examples/runner.c -o runner {BUILD}/libtidelock-c.so.1")
         self.assertRegex(self.shell(f"LD_LIBRARY_PATH={BUILD} ./runner tidelock.toml"),
                          r"(?s)(holds machine/[0-3] with token \d+\n){4}.*released 4")
 
     def test_the_c_header_keeps_every_function_constant_and_field(self):
-        source = unpack("0.3.0", self.folder)
+        source = unpack(self.release, self.folder)
         header = re.sub(r"(?s)/\*.*?\*/", "", (source / "include/tidelock/tidelock.h").read_text())
         # The compiler refuses a second declaration that differs, and the linker a function that is gone.
         functions = re.findall(r"(?m)^((?!typedef)[a-z][^;{(\n]*\b(tidelock_\w+)\([^;]*;)", header)
@@ -98,7 +102,17 @@ class Programs(Released):
         self.assertEqual(then, now)
 
 
-class PythonExamples(scheduling_test.Scheduling):
+class CProgramsOf04(CProgramsOf03):
+    release = "0.4.0"
+
+
+class PythonExamplesOf03(scheduling_test.Scheduling):
+    release = "0.3.0"
+
     def setUp(self):
         super().setUp()
-        self.examples = unpack("0.3.0", self.folder) / "examples"
+        self.examples = unpack(self.release, self.folder) / "examples"
+
+
+class PythonExamplesOf04(PythonExamplesOf03):
+    release = "0.4.0"

@@ -2,6 +2,9 @@
 from pathlib import Path
 from typing import NamedTuple
 
+RELEASE_OF_LAYOUT = {"released": "0.4.0", "lifted": "0.3.0"}  # Which release makes and starts the cluster.
+OLD_CLIENTS = ("0.3.0", "0.4.0")  # In those layouts, clients of these releases run beside this code's.
+
 
 class Entry(NamedTuple):
     module: str

@@ -10,7 +10,9 @@ import threading
 import time
 
 import lab
+from catalog import OLD_CLIENTS
 from lab import tidelock
+from released import source_of
 from servers import AUDIT
 
 RECORDER = lab.ROOT / "tests/audit/recorder"
@@ -36,21 +38,22 @@ class Clients:
         self.mirror = Mirror(trial)
 
     def add_recorders(self, prefix, source, build, packages):
-        """Of the release whose source, programs and Python package are in these folders. Gives their authors."""
+        """Of the release whose source, programs and Python package are in these folders."""
         seed, audit, recorder = self.trial.dice.randrange(1 << 30), build / AUDIT.name, source / "tests/audit/recorder"
         python = ["env", f"PYTHONPATH={packages}", *PYTHON]
-        return [self.record(f"{prefix}cc", [audit, "record"], "--seed", seed),
-                self.record(f"{prefix}cc-probe", [audit, "probe"]),
-                self.record(f"{prefix}go", [build / GO_RUNNER.name, "record"], seed),
-                self.record(f"{prefix}python", [*python, recorder / "runner.py", "record"], seed),
-                self.hold(f"{prefix}cc-fleet", 40, [audit, "hold"], "--clients", 40),
-                self.hold(f"{prefix}cc-holder", 200, [audit, "hold"], "--leases", 200),
-                self.hold(f"{prefix}go-holder", 200, [build / GO_HOLDER.name], 200),
-                self.hold(f"{prefix}python-holder", 50, [*python, recorder / "holder.py"], 50)]
+        self.record(f"{prefix}cc", [audit, "record"], "--seed", seed)
+        self.record(f"{prefix}cc-probe", [audit, "probe"])
+        self.record(f"{prefix}go", [build / GO_RUNNER.name, "record"], seed)
+        self.record(f"{prefix}python", [*python, recorder / "runner.py", "record"], seed)
+        self.hold(f"{prefix}cc-fleet", 40, [audit, "hold"], "--clients", 40)
+        self.hold(f"{prefix}cc-holder", 200, [audit, "hold"], "--leases", 200)
+        self.hold(f"{prefix}go-holder", 200, [build / GO_HOLDER.name], 200)
+        self.hold(f"{prefix}python-holder", 50, [*python, recorder / "holder.py"], 50)
 
     def add_released(self):
-        source, packages = self.trial.servers.release
-        return self.add_recorders("old-", source, source / "build", source / packages)
+        for release in OLD_CLIENTS:
+            source = source_of(release)
+            self.add_recorders(f"{release}-", source, source / "build", source / "build/python")
 
     def add_keepers(self):
         seed = self.trial.dice.randrange(1 << 30)

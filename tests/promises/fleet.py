@@ -18,12 +18,12 @@ FEATS = ("acquire", "preempt", "gang", "hand-off", "adoption", "cordon", "overta
 
 
 class Fleet:
-    def __init__(self, trial, gateways):
+    def __init__(self, trial, gateways, recorders=(AUDIT, AUDIT)):
         self.trial, self.dice, self.stopping = trial, random.Random(trial.dice.random()), threading.Event()
         self.feats, self.grants, self.lifted_in_doubt = Counter(), set(), set()
         self.onlookers, self.reader, self.to_drain = Onlookers(trial), trial.servers.client(), itertools.cycle(MACHINES)
-        for _ in range(2):  # Their gangs overlap.
-            trial.clients.record("cc-successors", [AUDIT, "record"], "--successors", "--seed", self.dice.randrange(1 << 30))
+        for recorder in recorders:  # Their gangs overlap.
+            trial.clients.record("cc-successors", [recorder, "record"], "--successors", "--seed", self.dice.randrange(1 << 30))
         turns = (*[self.run_a_task] * 4, *[self.run_a_job] * 3, self.drain, self.overtake)
         self.threads = [self.repeat(turn, Library(trial.servers.client()), Http(gateways)) for turn in turns]
 

@@ -1,24 +1,12 @@
 """A cluster that an earlier release made, in which each server can run that release or this code."""
 import json
 import signal
-from pathlib import Path
-from typing import NamedTuple
 
 import lab
+from catalog import RELEASE_OF_LAYOUT
+from released import source_of
 from servers import Servers
 
-
-class Release(NamedTuple):
-    source: Path  # See ../released/build.
-    python_packages: str  # This folder is within the source.
-
-    @property
-    def program(self) -> Path:
-        return self.source / "build/tidelock"
-
-
-RELEASE_OF_LAYOUT = {"released": Release(lab.ROOT / "build-released", "clients/python"),
-                     "previous": Release(lab.ROOT / "build-released-0.3.0", "build/python")}
 NEW = lab.BINARY
 
 
@@ -28,15 +16,12 @@ def label(server):
 
 class MixedServers(Servers):
     def __init__(self, layout, *arguments):
-        self.release = RELEASE_OF_LAYOUT[layout]
-        self.program = self.old = self.release.program
+        self.program = self.old = source_of(RELEASE_OF_LAYOUT[layout]) / "build/tidelock"
         lab.need(self.old.exists(), f"{self.old} is missing: see tests/released/build")
         self.installed = {}
         super().__init__(layout, *arguments)
-        builds = {program: lab.shell(f"{program} --version") for program in (self.old, NEW)}
-        self.release_of = {program: build.split()[0] for program, build in builds.items()}
+        self.release_of = {program: lab.shell(f"{program} --version").split()[0] for program in (self.old, NEW)}
         lab.need(self.release_of[self.old] != self.release_of[NEW], "both programs are of one release")
-        self.logs_limits = "cluster version" in builds[self.old]  # Release 0.2.0 names none.
         self.sequencers, self.program = [("sequencer", 0), ("sequencer", 1)], NEW
 
     def program_of(self, server):
@@ -69,8 +54,7 @@ class MixedServers(Servers):
         """Gives whether `status` then shows a new process, of that program's release."""
         def is_back():
             report = self.report_of(server)
-            releases = [self.release_of[program], *[None] * (server[0] == "controller")]  # An old sequencer does not pass it on.
-            return report.get("pid", pid) != pid and report["release"] in releases
+            return report.get("pid", pid) != pid and report["release"] == self.release_of[program]
         pid, self.installed[server] = self.pids().get(server), program
         self.kill([server], signal.SIGTERM)
         if server not in self.sequencers:

@@ -10,8 +10,9 @@ import time
 from pathlib import Path
 
 import lab
+from catalog import RELEASE_OF_LAYOUT
 from clients import NUMBERS, Clients, list_all, now
-from releases import RELEASE_OF_LAYOUT, MixedServers
+from releases import MixedServers
 from servers import Servers
 
 RECOVERY = 5.5  # After an outage, holders have 5 s to be safe again.

@@ -80,6 +80,5 @@ def gateways_in_an_upgrade(trial):
     upgrade.finalize()
     _, close = open_gateways(trial)
     upgrade.raise_limit()
-    upgrade.retire_old_clients()
     upgrade.resize()
     close()

@@ -80,13 +80,12 @@ def large_holders_flooded(trial):
         overload(trial, "bursts of six times the load", lab.BINARY, "bench", lab.ROOT / "tests/audit/bursts.toml", "--config", config)
 
 
-def keep_alives_begin(trial):
-    """The keepers start with plain renewals, and change over by themselves."""
+def keep_alives_upgraded(trial):
+    """The keepers' groups begin on the previous release."""
     upgrade = Upgrade(trial, kills=True)
     trial.clients.add_keepers()
     with upgrade.stage("every server is rolled forward"):
         upgrade.roll(NEW)
     upgrade.finalize()
-    time.sleep(12)  # A client asks again every 10 s.
     strike_at_random(trial)
     time.sleep(6)

@@ -34,7 +34,6 @@ def schedulers_upgraded(trial):
             time.sleep(3)
     retired.set()
     old_scripts.join()
-    upgrade.retire_old_clients()
     upgrade.resize()
     close()
     fleet.stop()

@@ -1,4 +1,4 @@
-"""A cluster of an earlier release is upgraded, while clients of both releases use it."""
+"""A cluster of an earlier release is upgraded, while clients of every release that is served use it."""
 import contextlib
 import json
 import shutil
@@ -8,10 +8,12 @@ import threading
 import time
 
 import lab
+from catalog import OLD_CLIENTS
 from fleet import Fleet
 from gateways import Gateways
+from released import latest_version_of, source_of
 from releases import NEW, label
-from trial import Trial
+from servers import AUDIT
 
 
 def met_an_election(command: str, run: subprocess.CompletedProcess[str]) -> bool:
@@ -28,7 +30,7 @@ class Upgrade:
         self.old = self.servers.old
         self.first_config = shutil.copy(self.servers.config, self.servers.folder / "first.toml")
         trial.start_clients()
-        self.old_clients = trial.clients.add_released()
+        trial.clients.add_released()
         trial.await_holders()
 
     def stage(self, name):
@@ -85,6 +87,15 @@ class Upgrade:
             killer.join()
         self.succeeds("wait-healthy")
 
+    def cut_power(self, name, meanwhile=lambda: None):
+        with self.trial.fault(name, outage=True):
+            self.servers.cut_power()
+            meanwhile()
+            time.sleep(3)
+            self.servers.start(self.servers.servers)
+            self.succeeds("wait-healthy")
+        time.sleep(max(0, self.trial.settled_at - time.monotonic()))
+
     def roll(self, program):
         order = self.servers.rolling_order(self.dice)
         unlucky = self.dice.choice(order)
@@ -114,6 +125,24 @@ class Upgrade:
             with self.stage(f"every server is rolled {name}"):
                 self.roll(program)
 
+    def cut_power_half_way(self) -> None:
+        """Replicas of both releases then elect a leader, each from a disk that the other release wrote last."""
+        def reinstall():
+            self.servers.installed |= dict.fromkeys(new, NEW) | dict.fromkeys(old, self.old)
+        replicas = self.dice.sample(self.servers.replicas, len(self.servers.replicas))
+        old, new = replicas[:(count := self.dice.choice((2, 3)))], replicas[count:]
+        with self.stage("some replicas go back"):
+            for replica in new:
+                self.restart(replica, self.old)
+        self.cut_power("a power cut, after which each replica runs the other release", reinstall)
+        with self.stage("those replicas go forward again"):
+            for replica in old:
+                self.restart(replica, NEW)
+
+    def restart(self, server, program):
+        self.trial.expect("upgradeGoesThrough", self.servers.restart(server, program), f"{label(server)} does not run {program}")
+        self.succeeds("wait-healthy")
+
     def try_to_finalize_too_early(self) -> None:
         with self.stage("finalize is refused while a server is silent"):
             silent = self.dice.choice(self.servers.servers)
@@ -122,12 +151,12 @@ class Upgrade:
             self.is_refused(("upgrade", "finalize"), label(silent))
             self.servers.start([silent])
             self.succeeds("wait-healthy")
-            if not self.servers.logs_limits:
-                self.is_refused(("set-limit", "max_ttl", "48h"), "upgrade finalize")
 
     def finalize(self):
-        self.expect_stage("ready")
-        self.try_to_finalize_too_early()
+        """If both releases have one cluster version, there is nothing to be ready for, and so nothing to refuse."""
+        if json.loads(self.succeeds("upgrade", "status", "--json"))["cluster_version"] < latest_version_of(NEW):
+            self.expect_stage("ready")
+            self.try_to_finalize_too_early()
         with self.stage("the upgrade is finalized"), self.losing_a_server():
             self.succeeds("upgrade", "finalize")
         self.expect_stage("finalized")
@@ -137,18 +166,9 @@ class Upgrade:
         acquire = ("acquire", "long", "--ttl", "48h", "--shared")
         self.trial.expect("prematureStepIsRefused", self.servers.cli(*acquire).returncode == 2, "max_ttl was too high already")
         with self.stage("a limit is raised"), self.losing_a_server():
-            self.succeeds("set-limit", "max_ttl", "48h", "--record-is-gone")  # The old release made no such record.
+            self.succeeds("set-limit", "max_ttl", "48h")
         for program in (self.old, NEW):
             self.succeeds(*acquire, program=program)
-
-    def retire_old_clients(self):
-        with self.stage("the old clients leave"):
-            self.is_refused(("add-replica", "127.0.0.1:7405"), "principal default")
-            self.trial.clients.stop_recorders(self.old_clients)
-            # A frontend misses the goodbye of a client that has moved, and counts that client for five more minutes.
-            for frontend in self.servers.proxies + self.servers.sequencers:
-                self.servers.restart(frontend, NEW)
-                self.succeeds("wait-healthy")
 
     def replica_states(self):
         members = json.loads(self.succeeds("members", "--json"))["members"]
@@ -160,7 +180,7 @@ class Upgrade:
 
     def add_replica(self, replica):
         with self.losing_a_server():
-            self.succeeds("add-replica", f"127.0.0.1:{7400 + replica[1]}", "--data", label(replica), "--no-old-clients")
+            self.succeeds("add-replica", f"127.0.0.1:{7400 + replica[1]}", "--data", label(replica))
             (self.servers.folder / label(replica)).mkdir(mode=0o700)
             self.servers.installed[replica] = NEW
             self.servers.start([replica])
@@ -183,15 +203,23 @@ class Upgrade:
             self.remove_replica(("replica", self.servers.leader()))
             while len(self.servers.replicas) > 3:
                 self.remove_replica(self.dice.choice(self.servers.replicas))
-        run = self.servers.cli("get", "anything", "--config", self.first_config, program=self.old)
-        self.trial.expect("oldClientIsTold", run.returncode == 2 and "version" in run.stderr, f"it exited {run.returncode}: {run.stderr}")
+        self.succeeds("get", "anything", "--config", self.first_config, program=self.old)
 
     def all_the_way(self):
+        """Replicas of both releases execute gangs, preemptions, adoptions and keyed calls, which come through a gateway of each."""
+        recorders = [AUDIT, *(source_of(release) / "build" / AUDIT.name for release in OLD_CLIENTS)]
+        fleet = Fleet(self.trial, Gateways(self.trial, (self.old, NEW)), recorders)
         self.forward_back_and_forward()
+        if self.kills:
+            self.cut_power_half_way()
         self.finalize()
+        with self.stage("every replica replays its log across the finalizing"):
+            for replica in self.servers.replicas:
+                self.restart(replica, NEW)
         self.raise_limit()
-        self.retire_old_clients()
         self.resize()
+        fleet.stop()
+        self.expect_equal_fingerprints()
 
 
 def rolling_upgrade(trial):
@@ -202,21 +230,6 @@ def upgrade_with_kills(trial):
     Upgrade(trial, kills=True).all_the_way()
 
 
-def upgrade_under_schedulers(trial: Trial) -> None:
-    """Replicas of both releases execute gangs, preemptions, adoptions and keyed calls, which come through a gateway of each."""
-    upgrade = Upgrade(trial)
-    gateways = Gateways(trial, (upgrade.old, NEW))
-    fleet = Fleet(trial, gateways)
-    upgrade.forward_back_and_forward()
-    upgrade.finalize()
-    with upgrade.stage("every replica replays its log across the change of version"):
-        for replica in trial.servers.replicas:
-            trial.expect("upgradeGoesThrough", trial.servers.restart(replica, NEW), f"{label(replica)} is not back")
-            upgrade.succeeds("wait-healthy")
-    fleet.stop()
-    upgrade.expect_equal_fingerprints()
-
-
 def upgrade_in_a_power_cut(trial):
     """Every server comes back with the new program. The holders' leases and the census show that nothing was lost."""
     upgrade, servers = Upgrade(trial), trial.servers
@@ -225,16 +238,11 @@ def upgrade_in_a_power_cut(trial):
     lease = json.loads(upgrade.succeeds("acquire", "scripts/one", "--ttl", "10m", "--json", *key, program=servers.old))
 
     def cut_power(name):
-        with trial.fault(name, outage=True):
-            servers.cut_power()
-            servers.installed = dict.fromkeys(servers.servers, NEW)
-            time.sleep(3)
-            servers.start(servers.servers)
-            upgrade.succeeds("wait-healthy")
+        upgrade.cut_power(name, lambda: servers.installed.update(dict.fromkeys(servers.servers, NEW)))
         upgrade.succeeds("renew", lease["handle"], *key)
         upgrade.succeeds("validate", "scripts/one", lease["token"], *key)
-        time.sleep(max(0, trial.settled_at - time.monotonic()))
 
     cut_power("a power cut, during which the new release is installed")
     upgrade.finalize()
     cut_power("a power cut after finalize")
+    upgrade.expect_equal_fingerprints()

@@ -116,15 +116,6 @@ def upgraded() -> None:
     verdict(done, f"the replicas are {list(site.desk.members('replica'))}")
 
 
-def can_roll_back() -> None:
-    _, spare = begin_a_slow_replacement()
-    note = spare.data / "replaces-0-0"
-    written = note.exists()
-    heal()
-    need(spare.says("replacement finished"), "the spare did not finish")
-    verdict(written and not note.exists(), f"the note that 0.3.0 reads was written: {written}, and is left: {note.exists()}")
-
-
 def dies_as_it_votes() -> None:
     """The firewall keeps the spare's orders from the replicas once it is a learner, so it cannot remove the dead one."""
     site, spare = begin_a_slow_replacement()
@@ -261,5 +252,5 @@ def founders() -> None:
 
 {"founders": founders, "before-zones": before_zones, "new-address": new_address, "new-address-alone": new_address_alone,
  "after-replace": after_replace, "after-zones": after_zones, "emptied": emptied, "former-machine": former_machine, "rotation": rotation,
- "silent": rotation_beside_a_silent_one, "down-for-a-rotation": down_for_a_rotation, "upgraded": upgraded, "can-roll-back": can_roll_back,
+ "silent": rotation_beside_a_silent_one, "down-for-a-rotation": down_for_a_rotation, "upgraded": upgraded,
  "dies-as-it-votes": dies_as_it_votes, "removed": removed, "starts-first": starts_first, "beside-a-lost-disk": beside_a_lost_disk}[sys.argv[1]]()

@@ -1,9 +1,8 @@
-"""D18: a watcher of release 0.2.0 keeps an exact copy through new values, adoptions, gangs and cordons."""
+"""D18: a watcher of an earlier release keeps an exact copy through new values, adoptions, gangs and cordons."""
 from lab import *
+from released import program_of
 
-OLD = ROOT / "build-released/build/tidelock"
-if not OLD.exists():
-    finish(77, "skipped: run tests/released/build tidelock")
+OLD = program_of(sys.argv[1])
 cluster = Cluster()
 cluster.must("set-principal", "default", "--admin", "")
 
@@ -31,7 +30,7 @@ need(b"watching" in watcher.stdout.readline(), "the watcher did not start")
 copy: dict[int, str] = {}
 while "last" not in copy.values():
     change = json.loads(watcher.stdout.readline())
-    if change["change"] == "released":
+    if change["change"] in ("released", "uncordoned"):
         del copy[change["token"]]
     else:
         copy[change["token"]] = change["name"]

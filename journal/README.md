@@ -1,7 +1,7 @@
 # Journal
 
 One file for each key decision: the problem, the options, the numbers, and what went wrong on the way.
-Each tells how things stood when it was written; [docs/](../docs/architecture.md) tells how they are.
+Each tells how things stood when it was written; [docs/](../docs/internals/architecture.md) tells how they are.
 Many figures are from a busy machine, and many options were only reasoned about. The files say which.
 [alternatives](alternatives.md) lists the commits that hold the designs that lost. [bugs/](bugs/README.md) has a record of each bug.
 

@@ -24,7 +24,7 @@ The first question needs only a few machines, and its answer decides how many th
 There were five replicas, two sequencers, up to six proxies and seven load machines, each a virtual machine of 4 to 8 cores.
 **The MTU was 1500,** except where the next section says otherwise, and every machine lost 1% of what it sent, also during setup.
 All of a machine's traffic goes through a tunnel, which is one thread on its own cores. The three zones had no added delay, since the machines were 1.3 to 3.5 ms apart already.
-Every run had a fresh cluster with its quotas lifted, and was driven and checked by [`bench-merge`](../docs/bench.md#an-existing-cluster-and-several-load-machines).
+Every run had a fresh cluster with its quotas lifted, and was driven and checked by [`bench-merge`](../docs/internals/bench.md#an-existing-cluster-and-several-load-machines).
 
 - `narrow-peak` gives each of 30,400 clients a socket. `region` has a million clients, of which 106,000 have their own. We did not try a million sockets: a load machine had 16,384 ports.
 - **Bare** is the sum of a call's round trips (client to proxy, proxy to sequencer, sequencer to replica), as medians of UDP echoes just before the run. It leaves out the sync.

@@ -1,7 +1,7 @@
 # A backlog stays in its client, and leaves at a bounded pace
 
 **The problem.** After [the first rules for overload](overload-ends-by-itself.md), fresh calls stayed slow for seconds after an outage, and `region-burst`, `region-herd` and `region-zone` left
-[0.85 to 6.9% of their calls unfinished](scorecard-after-overload.md). The rules that came of this are [9, 13 and 14](../docs/protocol.md#retries-and-overload).
+[0.85 to 6.9% of their calls unfinished](scorecard-after-overload.md). The rules that came of this are [9, 13 and 14](../docs/internals/protocol.md#retries-and-overload).
 
 **Method.** Temporary counters in the client library gave the new calls, copies, searches, turns and timeouts of each 250 ms. `/proc` gave each thread's CPU and its waits for a core.
 Each figure is one run on 32 virtual cores. *Quiet* runs had a machine to themselves, and *busy* ones shared a few cores and the disk. No run had a violation or lost a lease.

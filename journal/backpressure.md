@@ -12,7 +12,7 @@ would stop believing, and the failure detector would change views in vain. The s
 `tests/mutants/journal-slows-no-stamp.patch`.
 
 So the stop is only the last resort. From half full, the sequencer lowers its rate in proportion to the
-room that is left ([the rules](../docs/storage.md#backpressure)). Requests then wait where renewals go
+room that is left ([the rules](../docs/internals/storage.md#backpressure)). Requests then wait where renewals go
 first, and every stamp is answered as promptly as ever. The room falls by a factor of e every 10 s, so
 with the default bound the rate starts at 48 MiB/s and is 2 MiB/s after 32 s. These are calculated, and
 the 10 s were not tuned.

@@ -97,7 +97,7 @@ server, or on histories written for the rules that it had. `tests/planted` now r
 | One request without a pass crashed the monitor. | The HTTP library matches `Range` with a recursive regular expression. | The tests sent a short `Range`, and ran with 8 MiB stacks. | The library sees no header but `Authorization`. |
 | A key file that hung stopped every server. | Each port polled the file on its serving thread. | No server's key file ever hung. | Servers follow it on a background thread, with the C++ client's code. |
 | One runner that never acknowledged its results made a holder on another host lose its leases. | At the principal's quota of results, each of its clients ran one write at a time. | The test checked only that other principals were unharmed. | [A reserve for each client](result-reserve.md). |
-| A flooding runner made the holders at its own source address lapse by up to 3.2 s. | A host's calls shared one queue, which was served in order and refused as a whole. | Every test's flood came from a host of its own. | [A host's connections take turns](../docs/frontends.md#the-six-rules), and each is refused and deferred by its own queue. |
+| A flooding runner made the holders at its own source address lapse by up to 3.2 s. | A host's calls shared one queue, which was served in order and refused as a whole. | Every test's flood came from a host of its own. | [A host's connections take turns](../docs/internals/frontends.md#the-six-rules), and each is refused and deferred by its own queue. |
 | One missing DNS record stopped every command and every restart. | Parsing the configuration resolved every name. | Every test used IP addresses or `localhost`. | [Names are followed in the background](host-names.md). |
 
 ## A log that was not the saved one

@@ -35,7 +35,7 @@ rest follow.
 ## A queue, an outage or loss?
 
 They look alike, and want opposite things. Probing every 90 ms ends an outage quickly, but 30,000 clients
-then keep [a queue](overload.md) full for ever. [protocol.md](../docs/protocol.md#retries-and-overload) has
+then keep [a queue](overload.md) full for ever. [protocol.md](../docs/internals/protocol.md#retries-and-overload) has
 the rules; these are the reasons. Figures are from the model in that file, unless they name a workload.
 
 - **Waits double, up to 384 ms.** A cap of 1 or 2 s drained queues no sooner, and recovered from an outage 1

@@ -7,7 +7,7 @@ a test. And no log said why a failover had happened.
 
 **The choice.** The sequencer's heartbeat says how far requests are *answered*, and one pure function,
 `health/rules.cc`, turns what a replica has heard into an action, a reason and a deadline.
-[The rules](../docs/replication.md#failure-detection).
+[The rules](../docs/internals/replication.md#failure-detection).
 
 | | before | now |
 |---|---|---|

@@ -4,7 +4,7 @@
 In Go, beside 300 computing goroutines on one core, contexts derived from a lease's outlived it in 9 runs of 10 ([why](bugs/busy-go.md)).
 
 **The design.** A POSIX timer sends `SIGKILL` to the process, and each renewal moves it. In the prototype, it stopped all seven programs and all ten runs in time.
-A renewal that is handled late can only make the kill early. [The guide](../clients/README.md#fences) has the rules.
+A renewal that is handled late can only make the kill early. [The guide](../docs/use.md#fences) has the rules.
 
 | option | verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # Testing the new flow control
 
-Flow control was rebuilt on [six rules](../docs/frontends.md#the-six-rules) after 02c6d6f. This file answers two questions. Does
+Flow control was rebuilt on [six rules](../docs/internals/frontends.md#the-six-rules) after 02c6d6f. This file answers two questions. Does
 each mechanism have a test that fails without it? And what became of each test that the rewrite removed or changed?
 
 ## What the tests found

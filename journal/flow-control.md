@@ -7,7 +7,7 @@ Flow control had grown by one mechanism for each bad run, to about 80 numbers an
 Every renewal was urgent, so 84% of a burst was. A frontend's window followed the measured latency, so it learned its own queue. A
 frontend that got no answers sent its clients away, and they queued the same calls at every other frontend.
 
-**Decision.** Delete those, and keep [six rules](../docs/frontends.md#the-six-rules) from which a due renewal's wait can be worked out.
+**Decision.** Delete those, and keep [six rules](../docs/internals/frontends.md#the-six-rules) from which a due renewal's wait can be worked out.
 What went: the measured window, the client's retry budget, jitter and connection window, the frontend's deferral timers, the operator's tier,
 the count of each call's losses, and the `capacity` setting. [flow-control-tests](flow-control-tests.md) has the test of each mechanism that stays,
 [simulated-fleet](simulated-fleet.md) the old code against the new, and [targets](targets.md) the results on real processes.

@@ -3,7 +3,7 @@
 This is about the first frontend. [simulated-fleet.md](simulated-fleet.md) describes the present fleet.
 
 The old test of overload had a hundred clients and an imitation of the service, and passed only on its own
-seed. Now the simulator runs [a fleet](../docs/simulator.md#a-fleet) against the real frontends, on machines
+seed. Now the simulator runs [a fleet](../docs/internals/simulator.md#a-fleet) against the real frontends, on machines
 with a budget of datagrams, and must pass on every seed.
 
 That is not quite so yet. Of the last 3,630 fresh fleets, two failed, and neither has been explained: under a

@@ -14,7 +14,7 @@ Virtual machines of 4 cores, about 0.7 ms apart, whose traffic goes through tunn
 is 1500, and every machine loses 1% of what it sends. There are five replicas, two sequencers, eight proxies
 unless it says otherwise, and 10 or 12 load machines (29 for the runs with 16 proxies, and most runs of capacity). The load is the 30,400
 clients of `narrow-peak.toml`, 250,000 operations a second over a million leases, through
-[`bench-merge`](../docs/bench.md#an-existing-cluster-and-several-load-machines). Every run has a fresh cluster.
+[`bench-merge`](../docs/internals/bench.md#an-existing-cluster-and-several-load-machines). Every run has a fresh cluster.
 
 - A **slow** stretch is one in which each 100 ms has a p99 over 50 ms. Operations count where they were due.
 - A **burst** triples the runners' rate for 2 s, to 690,000 a second in all.

@@ -3,7 +3,7 @@
 **The problem.** On separate machines a pause of 30 ms made the clients send 4.4 times their load for seconds,
 and running holders lost their leases. Each of 30,400 clients guessed the service's state from its own eight
 samples a second. After one retry in vain it sent to every sequencer, and nothing on the way dropped the copies.
-[docs/frontends.md](../docs/frontends.md) describes the design that replaced this.
+[docs/frontends.md](../docs/internals/frontends.md) describes the design that replaced this.
 [retry-storm](retry-storm.md) shows the old design failing on one machine, and
 [frontends-on-separate-machines](frontends-on-separate-machines.md) has the runs on virtual machines.
 

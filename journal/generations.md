@@ -88,4 +88,4 @@ could even pass for old copies, and start a view without what their predecessors
 5. A directory names its home, and anywhere else refuses to run.
 6. `init` asks the replicas, and makes no disk under keys that are over a day old.
 
-A copy that runs all the same was [dealt with later](bugs/copies-that-voted-twice.md). What remains is in [the guarantees](../docs/guarantees.md#copied-fresh-and-replaced-disks).
+A copy that runs all the same was [dealt with later](bugs/copies-that-voted-twice.md). What remains is in [the guarantees](../docs/disks.md#copied-fresh-and-replaced-disks).

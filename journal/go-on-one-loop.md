@@ -2,7 +2,7 @@
 
 **The problem.** At 2b3d9dc each Go lease had two goroutines that woke every 100 ms to notice a suspension, and eight timers. So 10,000 leases of 10 s cost 1.4 to 1.8 cores.
 Each call took its write number and made its datagram on its own goroutine. The first caller of a batch therefore sent alone, and the
-rest had to keep [their distance](../docs/protocol.md#retries-and-overload) from that datagram: by the rule, some 3.5 ms for each batch of 128.
+rest had to keep [their distance](../docs/internals/protocol.md#retries-and-overload) from that datagram: by the rule, some 3.5 ms for each batch of 128.
 
 **The design** (1c2a2793).
 

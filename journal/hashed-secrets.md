@@ -23,6 +23,6 @@ for a request, with decoding and encoding, from `tests/micro/seal_costs.cc` on a
 
 The work is on the threads that talk to clients, not on the one that stamps.
 
-What remains is in [security.md](../docs/security.md#outside-it): someone who has had the cluster key can still search.
+What remains is in [security.md](../docs/security.md#what-is-not-defended): someone who has had the cluster key can still search.
 Secrets of 128 bits would end that, for 8 more bytes in each renewal, but the same person can read the secrets from
 recorded traffic anyway.

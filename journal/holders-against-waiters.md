@@ -42,4 +42,4 @@ After 64 units of urgent calls by a host's other connections, their urgent calls
 - Two that pass today failed. With disks of 55 ms, one runner delayed a handover by over a second (`UrgentFlood.OfOneHostDoesNotSlow…`), and several hosts got 1,309 of a rate of 1,000 (`UrgentFlood.OfSeveralHosts…`).
 - It stops only a runner that holds nothing, as those stories' flooders do. One lease for each connection would restore the flood, unless the frontend also remembered when each lease is due.
 - Even that would not protect a holder from its own key. Eight ordinary clients, each with 40 leases of 1 s, made the holder of `SharedRate` lose leases, with or without the change.
-  All their renewals are due, so the principal is over its rate, and [P7 promises nothing](../docs/guarantees.md#what-p7-and-p8-assume).
+  All their renewals are due, so the principal is over its rate, and [P7 promises nothing](../docs/guarantees.md#what-promises-7-and-8-assume).

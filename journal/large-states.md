@@ -7,7 +7,7 @@ The whole log since the last snapshot stayed in memory. The loop read snapshots 
 
 ## One scale
 
-[storage.md](../docs/storage.md#large-states) lists what the snapshot's size multiplies. A factor on the existing settings keeps their ratios, and changes nothing below 128 MiB.
+[storage.md](../docs/internals/storage.md#large-states) lists what the snapshot's size multiplies. A factor on the existing settings keeps their ratios, and changes nothing below 128 MiB.
 
 | log between snapshots, in snapshots' sizes (calculated for 1 GB) | writes on top of the log | longest replay, at 570 ns |
 |---|---|---|

@@ -45,7 +45,7 @@ the release never leaves the client.
 | **either of the last two, the second only if the lease was not seen gone until half of its remaining time had passed** | a release that is answered promptly counts as it did before |
 
 **Lease time can run slowly while calls complete.** With the servers starved of CPU, `flood` reported 4,071 `late_expiry` for leases that
-[rule 5](../docs/frontends.md#the-six-rules) kept on purpose. The progress clock ran whenever any one operation was prompt. It now also stops
+[rule 5](../docs/internals/frontends.md#the-six-rules) kept on purpose. The progress clock ran whenever any one operation was prompt. It now also stops
 while due renewals are late. A renewal is due if it is automatic, or if it is a lease's only one after a sixth of the TTL, so workloads without
 `auto_renew` give evidence too.
 

@@ -3,7 +3,7 @@
 **The problem.** Fourteen known issues were laid to fixed timeouts. Only candidates and leaders measured round trips, and only to replicas. A round trip of over 500 ms counted as zero.
 Each remedy had a cooldown of its own, in nine fields. Three regions needed `failure_timeout` set by hand.
 
-**The choice.** [The rules](../docs/replication.md#failure-detection) stay, since each has a story. Their durations changed.
+**The choice.** [The rules](../docs/internals/replication.md#failure-detection) stay, since each has a story. Their durations changed.
 
 | change | the stories that it mends |
 |---|---|

@@ -6,7 +6,7 @@ their logs. Seven special cases failed no test, and "nothing is answered" had fi
 
 **The choice.** A server is replaced only on evidence that another would do better. `AnswerTimer` is the one definition of a stall; a
 frontend now judges only whether it hears the sequencer. A special case stays only if a story fails without it.
-[The rules](../docs/replication.md#failure-detection). The simulated fleet now recovers from a crash of all replicas, or a power cut, in one view (six runs of six).
+[The rules](../docs/internals/replication.md#failure-detection). The simulated fleet now recovers from a crash of all replicas, or a power cut, in one view (six runs of six).
 
 The rates below are of forced trials (`tidelock-sim --trial`), with the storm before each trial cut to 50 ms. "Partitions" are 12,800 partial partitions
 with the shipped timings, each with 40% of the links cut after a second of failed elections. One is slow if service takes over 1.9 s to return.

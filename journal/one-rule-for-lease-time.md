@@ -1,6 +1,6 @@
 # One rule for lease time: two candidates, and why neither replaced rule 5
 
-**The problem.** One clock times every lease, and [rule 5](../docs/frontends.md#the-six-rules) slows it on guesses about outages. A missed outage ends leases early, and a false alarm makes every handover late.
+**The problem.** One clock times every lease, and [rule 5](../docs/internals/frontends.md#the-six-rules) slows it on guesses about outages. A missed outage ends leases early, and a false alarm makes every handover late.
 A new rule had to keep P5, P7 and P8 as written in at least as many cases.
 
 **The choice.** Rule 5 stays. Its decisions moved from `FrontendDirectory` and `Sequencer` into `src/sequencer/lease_time/`, unchanged.

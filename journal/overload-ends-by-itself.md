@@ -1,7 +1,7 @@
 # Overload ends by itself
 
 **The problem.** At `6b045708` an overloaded cluster served less than it could, and did not drain. `region-zone` completed
-[32 to 40%](a-generator-that-keeps-up.md#beside-the-whole-cluster-2-us-was-missed), with thousands of `late_expiry`. [The rules](../docs/frontends.md#overload) came from four separate causes.
+[32 to 40%](a-generator-that-keeps-up.md#beside-the-whole-cluster-2-us-was-missed), with thousands of `late_expiry`. [The rules](../docs/internals/frontends.md#overload) came from four separate causes.
 
 **Method.** Each figure is one run. The *ladders* are `ladder-shared.toml` and `ladder-lone.toml` with `--workers 12`, on 18 cores of a very busy machine.
 Both proxies and two busy loops were pinned to one core, so each proxy had a quarter of it. *Quiet* runs had 32 virtual cores to themselves.

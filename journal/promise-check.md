@@ -6,7 +6,7 @@
 forks, `tidelock run`, keys or accepted losses, and those are where the bugs were.
 
 **Fix.** [`tests/promises`](../tests/promises/README.md) adds those clients and faults, and `make promises` gives a verdict for each line of
-[the list](../docs/promises.md). The list gained D55 to D72, and every line now names a check in the project; `tools/docs` fails if a named test or check goes.
+[the list](../docs/internals/promises.md). The list gained D55 to D72, and every line now names a check in the project; `tools/docs` fails if a named test or check goes.
 
 ## The runs
 
@@ -187,7 +187,7 @@ Since 7e52f1d the guarantees, the trials and the checks have not changed, and th
 
 **74 runs and 5.6 million calls: 68 kept, 6 known, 0 broken, and all judged. Of the promises, 46 were kept, 0 broken, 29 broken by known issues, and 36 left to other tests.**
 `steady` with proxies, which broke at c2c4611, was kept with seed 861988. That shows no fix: its known issue is still open, and its check is still more lenient than P8a.
-A promise that was kept here may still be one that [an open bug breaks](../docs/promises.md#lines-that-open-bugs-break).
+A promise that was kept here may still be one that [an open bug breaks](../docs/internals/promises.md#lines-that-open-bugs-break).
 
 | known | what broke |
 |---|---|

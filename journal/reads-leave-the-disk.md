@@ -14,7 +14,7 @@ And an idle replica wrote 18 GB a day: 50 ticks a second at one page each, plus 
 | The same, but it waits only if an unsaved slot has touched its name | most reads are quick | Every write must record what it touches. `remaining`, expiries, rights, lists and watches each need a rule. A hot name is always touched. The leader, which is the bottleneck, does the work. |
 | **One follower reads its saved state** | The lease machine does not change. Hot names are as quick as any. The leader is spared. | That follower must learn the sync point sooner than the leader's Sync tells it. |
 
-Only the last was built; the others were rejected by argument. [docs/reads.md](../docs/reads.md) has its rules. The sequencer tells reads by their first byte, so the frontends' messages did not change.
+Only the last was built; the others were rejected by argument. [docs/reads.md](../docs/internals/reads.md) has its rules. The sequencer tells reads by their first byte, so the frontends' messages did not change.
 
 ## The invariants
 

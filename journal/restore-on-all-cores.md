@@ -26,7 +26,7 @@ They also wrote their snapshots together, and a disk that they shared then stall
 
 - **Snapshots every 5 s** would bound the replay on every replica, but multiply their cost by six. Not built.
 - **Turns by slot number.** Not built: replicas would have to agree on a period, and each knows only its own snapshot's size.
-- **Turns by the sequencer's clock,** which every batch carries. Kept, [for large states](../docs/storage.md#large-states). It needs no message.
+- **Turns by the sequencer's clock,** which every batch carries. Kept, [for large states](../docs/internals/storage.md#large-states). It needs no message.
 
 ## Runs
 

@@ -1,7 +1,7 @@
 # The simulated fleet
 
 At 02c6d6f running holders lost leases on real machines, and no seed showed it: the simulator's replicas took no time, its
-holders had one lease each, and its outages lasted 3 s. Now [a fleet](../docs/simulator.md#a-fleet) of any size runs on machines of finite speed.
+holders had one lease each, and its outages lasted 3 s. Now [a fleet](../docs/internals/simulator.md#a-fleet) of any size runs on machines of finite speed.
 
 ## The old flow control against the new
 

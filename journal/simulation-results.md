@@ -36,7 +36,7 @@ Sixteen failed. Only the first class is fixed.
 | "equally starved replicas cause no failover" | 73100200912, 73100427489 | **A mistake in the trial.** The storm had slowed the sequencer's clock. The replicas rightly replaced that sequencer, but 0.8 s after the storm, when the trial had begun. |
 | No progress in 5 s, while a sequencer loses large datagrams | 73100993881 | **A replaced sequencer's frontend stays in service for one more timeout,** 1.44 s here and 300 ms by default. It ignores its sequencer's reply that it no longer stamps, and goes on deferring a client's call. It fell silent just as the bound ran out. |
 | No progress in 10 s, with a very slow disk in a bare majority | 73100546270, 73100690250 | **A frontend forwards queued calls that no client waits for.** The storm had left many lists in its queue. A small window passed one in each round of 1.1 s, and the new client had to take turns with them. |
-| A fleet was not normal in time | A flood: 73100127936, 73100249888, 73100620480, 73100658368. A pause: 73100489248. All 16 proxies die: 73100360864 | **Not traced.** No belief lapsed, and every call completed. The floods and the last show brief relapses, with a p99 of at most 153 ms; the pause was 0.3 s late. All but the last size their frontends for 70% or 80% of their datagram budget, above the [advised 60%](../docs/frontends.md#how-long-a-due-renewal-waits). |
+| A fleet was not normal in time | A flood: 73100127936, 73100249888, 73100620480, 73100658368. A pause: 73100489248. All 16 proxies die: 73100360864 | **Not traced.** No belief lapsed, and every call completed. The floods and the last show brief relapses, with a p99 of at most 153 ms; the pause was 0.3 s late. All but the last size their frontends for 70% or 80% of their datagram budget, above the [advised 60%](../docs/internals/frontends.md#how-long-a-due-renewal-waits). |
 
 At a1eaea2 another million ran, from 74,200,000,000. **Twelve failed.** None broke a safety rule or lost a lease.
 

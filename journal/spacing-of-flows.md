@@ -18,7 +18,7 @@ A lost datagram shows only when the next one arrives, and its copy then waits fo
 |---|---|
 | Remember each connection's last call | Only reasoned about. It would leave the two spacings. |
 | Always a quarter of the spacing | Only reasoned about. A slow service would get four times the datagrams. |
-| **A quarter, while four calls are open and the timeout is under 16 ms** | Kept, in [rule 3](../docs/protocol.md#retries-and-overload). Such a connection also nearly always has a call open. |
+| **A quarter, while four calls are open and the timeout is under 16 ms** | Kept, in [rule 3](../docs/internals/protocol.md#retries-and-overload). Such a connection also nearly always has a call open. |
 
 | `region-holders`, the same build | p50 | p99 | p99.9 | datagrams an operation | servers' CPU, us an operation | generator's |
 |---|---|---|---|---|---|---|

@@ -12,7 +12,7 @@
 A stream acknowledges one result with each write, so acknowledged rows stay in place until they are half of all.
 A client that numbers its writes backwards can make each move up to 2,047 rows, where it was 255. That cost was not measured.
 
-**In the client,** batches keep an overloaded fleet from sending more, so only a client that is busy and answered promptly streams ([rule 9](../docs/protocol.md#retries-and-overload)).
+**In the client,** batches keep an overloaded fleet from sending more, so only a client that is busy and answered promptly streams ([rule 9](../docs/internals/protocol.md#retries-and-overload)).
 
 ## Figures
 

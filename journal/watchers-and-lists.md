@@ -3,7 +3,7 @@
 **The problem.** At 2b3d9dc a `list` or a `watch` drew one datagram for each trip through the log. A page held about ten names, so 300,000 took 58 s.
 One watch followed 13,000 changes a second, and 30,000 watchers, each polling ten times a second, were 7.5 s late. "Watch, list, apply" lost its history before the list had ended.
 
-**The decision.** [Streams](../docs/streams.md): one pull draws up to 256 pieces from one follower's saved state, and each piece names the range that it covers. Each frontend follows the changes once and pushes them.
+**The decision.** [Streams](../docs/internals/streams.md): one pull draws up to 256 pieces from one follower's saved state, and each piece names the range that it covers. Each frontend follows the changes once and pushes them.
 
 | option | why not |
 |---|---|

@@ -6,7 +6,7 @@ and 954 of 1,000 random trees of tasks took a late step. More guesses could not 
 a child takes a generator's first step and returns, and its parent must, or must not, be cancelled.
 
 **The rule.** A task belongs to the blocks that it was started in. A gate, which wraps the loop's `call_soon`, sees each birth and runs before each step.
-[The guide](../clients/README.md#what-belongs-to-a-block) has the contract. What cancellation cannot stop is left to a [fence](fences.md).
+[The guide](../docs/python.md#what-belongs-to-a-block) has the contract. What cancellation cannot stop is left to a [fence](fences.md).
 
 | Python 3.11, on a busy machine | 2b3d9dc | first prototype | now |
 |---|---|---|---|

@@ -18,9 +18,9 @@ import (
 	"tidelock/internal/seal"
 )
 
-// vectors gives a group of those in docs/protocol.md, by name.
+// vectors gives a group of those in docs/internals/protocol.md, by name.
 func vectors(group string) map[string]string {
-	page := must(os.ReadFile("../../docs/protocol.md"))
+	page := must(os.ReadFile("../../docs/internals/protocol.md"))
 	found := map[string]string{}
 	for _, line := range regexp.MustCompile(`(?m)^`+group+`\.(\w+) += (\S+)`).FindAllStringSubmatch(string(page), -1) {
 		found[line[1]] = line[2]

@@ -7,7 +7,7 @@ None expired with 16 writes under way, or at the default rate.
 
 **Cause.** The renewals use up the write numbers behind the deferred batch, and must then wait for all of it. A batch was bounded in requests, while a rate charges by cost: 128 revokes of 48 units are 20 s at that rate.
 
-**Fix.** In all three libraries a batch is also bounded in cost ([rule 10](../../docs/protocol.md#retries-and-overload)): to 256 units, which is 128 acquires or 6 revokes.
+**Fix.** In all three libraries a batch is also bounded in cost ([rule 10](../../docs/internals/protocol.md#retries-and-overload)): to 256 units, which is 128 acquires or 6 revokes.
 While requests are waiting and the client is not over a rate, each batch may cost twice as much as the last, up to 1,024.
 Without that last bound, the Python case still lost 68 to 92 leases, since its batches had grown before the frontend learned of the lower rate.
 

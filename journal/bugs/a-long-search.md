@@ -42,4 +42,4 @@ does not drive it away. That turn makes up to four tries, which ends most search
 **Cost.** A stalled process whose datagram was lost sends its calls to up to three other frontends, and may stay with one of them until it asks for its route again.
 
 **Limit.** A process with fewer than three turns in 2 s can still lose its leases. In Python a renewal also takes about four turns of the event loop to leave, so one whose every turn takes 0.4 s can too.
-P7 assumes that [the holder runs](../../docs/guarantees.md#what-p7-and-p8-assume).
+P7 assumes that [the holder runs](../../docs/guarantees.md#what-promises-7-and-8-assume).

@@ -9,7 +9,7 @@ With no old disk at all, the new cluster gave token 1 again while the first hold
 **Cause.** `is_new_cluster()` assumed what no server can know: that an unused quorum means that nothing came before. Both sets numbered their views and
 sessions from 1, so nothing told them apart.
 
-**Fix.** [Five rules for the first view](../../docs/replication.md#the-first-view). The name is in the log, and not in `Standing`, because an empty disk takes entries and snapshots before it
+**Fix.** [Five rules for the first view](../../docs/internals/replication.md#the-first-view). The name is in the log, and not in `Standing`, because an empty disk takes entries and snapshots before it
 installs any view. `is_new_cluster()` and `has_predecessor` are gone. Two holes were then narrowed. The key records `max_ttl`, so a second set cannot
 wait less than the first one's leases last. And a founder counts only on the keys' first day, and [its images not at all](images-of-a-founder.md). [What is left](../what-no-server-can-know.md).
 

@@ -7,7 +7,7 @@ tokens far below those of the new history, after any delay. 0ee5b35 had removed 
 
 **Cause.** A session ended only when its sequencer heard of another.
 
-**Fix.** [A session lapses](../../docs/replication.md#session-change) after 10 s, and an accepted loss grants nothing for as long. That replaces the warning that told the operator to restart
+**Fix.** [A session lapses](../../docs/internals/replication.md#session-change) after 10 s, and an accepted loss grants nothing for as long. That replaces the warning that told the operator to restart
 every sequencer. The lapse, the age of an election's round, and the life of an order to accept a loss all count suspension. Lease time still does not.
 
 Two first versions were wrong. When the lapsed sequencer stood down, its clients wandered, and fleets failed after an outage of 60 s. And each of its heartbeats erased

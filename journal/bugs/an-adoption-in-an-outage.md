@@ -6,7 +6,7 @@
 
 **Cause.** Only the later steps of an adoption were resolved for as long as the call lasted. The first was given up like an acquire, though it spends the saved handle.
 
-**Fix.** C++ and Go resolve every step of an adoption through any outage. The rule is in [the protocol](../../docs/protocol.md#calls-of-several-steps).
+**Fix.** C++ and Go resolve every step of an adoption through any outage. The rule is in [the protocol](../../docs/internals/protocol.md#calls-of-several-steps).
 An adoption that its caller cancels is still released, since nobody else has its new secret.
 
 **Cost.** `adopt` no longer ends after `retry_for` and `resolve_for` once its request has left.

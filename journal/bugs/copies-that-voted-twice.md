@@ -10,7 +10,7 @@ that was given a home with `move-in`, if its original ran again.
 group could not tell the two apart, and the original's marker still said "verified".
 
 **Fix.** A view that verifies an unproven disk gives it a new **copy** name, which is inherited like a generation. A verified disk with another name is
-unproven, like any old copy. The disk is verified only once the view's **witnesses** have voted; see [the rules](../../docs/replication.md#copies).
+unproven, like any old copy. The disk is verified only once the view's **witnesses** have voted; see [the rules](../../docs/internals/replication.md#copies).
 
 **Why it is safe.** A later view that lacks the name must have a quorum of which nobody has installed this view. If a verified majority witnessed it, there is none,
 as for a newcomer. Otherwise every place has promised the view, and all that were verified have installed it. Then only superseded copies can claim to be verified without having

@@ -2,7 +2,7 @@
 
 **Found by:** the review of deb9149.
 
-[replication.md](../../docs/replication.md#failure-detection) says that neither causes a failover. Both have.
+[replication.md](../../docs/internals/replication.md#failure-detection) says that neither causes a failover. Both have.
 
 ## Full send queues deposed the sequencer
 

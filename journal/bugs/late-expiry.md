@@ -8,7 +8,7 @@ holders killed, and the leader killed as those ran out. That history was not kep
 **The checker is right, and the sweep is not the cause.** Every answer compares the deadline with lease time, whether or not the lease has been swept.
 So a lease is seen late only if lease time has lost over a second while most renewals were prompt.
 
-**Cause.** By [rule 5](../../docs/frontends.md#the-six-rules) a frontend is late if it has not emptied its socket for 300 ms (`behind`, in `frontend.cc`). That says nothing of how long a
+**Cause.** By [rule 5](../../docs/internals/frontends.md#the-six-rules) a frontend is late if it has not emptied its socket for 300 ms (`behind`, in `frontend.cc`). That says nothing of how long a
 datagram waits. A frontend that is 80% busy, or is working off the calls of a failover, may not empty its socket for seconds, and still answer within tens of milliseconds. Lease time then runs 32 times more slowly, against P8.
 
 | at 0053776 | as it is | with `behind` always false |

@@ -14,7 +14,7 @@
 | A `Stamp` with a batch over `kMaxBatch` entered the log, though no `LogEntry` could carry it to the next leader | refused on arrival |
 | A call under the frontend's own connection id took the id of the frontend's next call, which aborted it | refused as malformed |
 
-Servers still [trust each other](../../docs/security.md#outside-it): a forged vote or view can break an invariant, and the server then stops.
+Servers still [trust each other](../../docs/security.md#what-is-not-defended): a forged vote or view can break an invariant, and the server then stops.
 
 **Tests.** `Attacks.AMessageThatIsTooLargeToPassOn…`, `GapRepair.ABatchThatIsTooLarge…`, `Forwarding.NoClientTakesThePlace…`.
 

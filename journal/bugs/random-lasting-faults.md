@@ -2,7 +2,7 @@
 
 **Found by:** the simulator's sweep.
 
-The sweep's trials make one kind of trouble at a time, and missed standstills that need two or three. [This trial](../../docs/simulator.md#random-lasting-faults) spares only what P5 needs.
+The sweep's trials make one kind of trouble at a time, and missed standstills that need two or three. [This trial](../../docs/internals/simulator.md#random-lasting-faults) spares only what P5 needs.
 It finds [stranded-clients](stranded-clients.md), [disk-that-cannot-vote](disk-that-cannot-vote.md) and [hung-leader](hung-leader.md) by itself. With those mended, it found these.
 
 | how it showed | cause | fix | test |

@@ -19,7 +19,7 @@ and a list of the runners that had been believed. These faults were left:
 | The link also kept healing for a second. | 17 of them in 150 s. | `ADeafClientCausesNoFailoverThough…` |
 | Clients lost 20% of their datagrams. | Needless failovers. | `ClientsThatLoseDatagrams…` |
 
-**The missing rule.** Two sequencers that each reach a majority have a replica in common. So the calls take a [detour](../../docs/frontends.md#detours) through it, and nobody has to choose a side.
+**The missing rule.** Two sequencers that each reach a majority have a replica in common. So the calls take a [detour](../../docs/internals/frontends.md#detours) through it, and nobody has to choose a side.
 If no detour works while the standby's own links do, the fault is the sequencer's, and it is replaced. It cannot then say the same of its successor, so the two do not take turns.
 Followers tell the leader if they hear that complaint, and a leader that cannot hear it steps down. The clients' word, the trial and the list are gone.
 

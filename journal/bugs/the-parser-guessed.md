@@ -15,7 +15,7 @@
 **Cause.** CLI11 is lenient, and each of these is one of its conveniences.
 
 **Fix.** It no longer reads the words. [`arguments.cc`](../../src/cli/arguments.cc) gives each word to its option unchanged, or refuses it,
-and CLI11 only converts, checks and prints the help. [use.md](../../docs/use.md#from-a-shell) has the rule. Shielding the
+and CLI11 only converts, checks and prints the help. [use.md](../../docs/shell.md) has the rule. Shielding the
 words from CLI11 was tried first: each guess needed its own shield, and that for `--` missed a swallowed `--`.
 
 **Tests.** `Arguments.*` walks every option of every command. It finds the numbers by what their variables accept, so a new flag

@@ -26,7 +26,7 @@ Seed 1090 shows that the promise held:
 **How it showed.** Seed 35195236644816552 failed "a holder that has handed its lease off never renews it".
 
 **Cause.** One datagram held a client's keep-alive, hand-off and adoption. A `Forward` has its urgent requests last, so the keep-alive ran after the adoption, and renewed the lease by its old seat.
-[The rule](../../docs/keep-alives.md#what-the-service-does) allows that: an adopted lease is renewed for the identity that last showed its new secret. The check asked for that secret in the seat itself, which [has none](../adoption.md#seats).
+[The rule](../../docs/internals/keep-alives.md#what-the-service-does) allows that: an adopted lease is renewed for the identity that last showed its new secret. The check asked for that secret in the seat itself, which [has none](../adoption.md#seats).
 Nobody but the adopter can renew the lease. The C++ and Go clients end the old belief before they send a hand-off.
 
 **Fix.** For the check, an adoption gives the new secret to the adopter's own seats, and to no others.

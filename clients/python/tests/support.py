@@ -18,12 +18,12 @@ from tidelock import AsyncLease, now
 from tidelock._holding import Holding
 
 ROOT = Path(__file__).parents[3]
-PROTOCOL = (ROOT / "docs/protocol.md").read_text()
+PROTOCOL = (ROOT / "docs/internals/protocol.md").read_text()
 _SILENCE = tidelock.errors.NotExecutedError, tidelock.errors.UnknownError
 
 
 def vectors(group: str) -> dict[str, str]:
-    """A group of those in docs/protocol.md, by name."""
+    """A group of those in docs/internals/protocol.md, by name."""
     found = dict(re.findall(rf"^{group}\.(\w+) += (\S+)", PROTOCOL, re.MULTILINE))
     assert found
     return found

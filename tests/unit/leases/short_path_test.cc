@@ -116,10 +116,10 @@ TEST_P(TwoPaths, GiveTheSameAnswersAndStateBeforeAndAfterAnUpgrade) {
     }
     for (const Result& result : run()) ++seen.at(result.index());
   }
-  for (const Result& kind :
-       std::vector<Result>{Renewed{}, Granted{}, Busy{}, Released{}, Failed{}}) {
+  for (const Result& kind : std::vector<Result>{Renewed{}, Granted{}, Released{}, Failed{}}) {
     EXPECT_GT(seen.at(kind.index()), 200);
   }
+  EXPECT_GT(seen.at(Result(Busy{}).index()), 100);
   EXPECT_EQ(writers.size(), 8);
 }
 

@@ -33,6 +33,7 @@ class HoledLog {
   HoledLog(std::map<Slot, LoggedEntry> readable, const std::optional<LogEnding>& ending);
 
   [[nodiscard]] const LoggedEntry* find(Slot slot) const;
+  [[nodiscard]] const std::map<Slot, LoggedEntry>& entries() const { return entries_; }
   [[nodiscard]] bool has_ending() const { return ending_.has_value(); }
   // Every later entry is proved.
   [[nodiscard]] Slot unproved() const { return unproved_; }

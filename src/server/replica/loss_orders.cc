@@ -32,10 +32,11 @@ Slot applied(const nopaxos::ReplicaStatus& status) {
 }  // namespace
 
 LossOrders::LossOrders(nopaxos::ReplicaIndex self, nopaxos::Replica& replica,
-                       const leases::LeaseMachine& machine, const leases::Limits& in_file,
-                       std::function<void()> stop_machine)
+                       storage::Repair& repair, const leases::LeaseMachine& machine,
+                       const leases::Limits& in_file, std::function<void()> stop_machine)
     : self_(self),
       replica_(replica),
+      repair_(repair),
       machine_(machine),
       in_file_(in_file),
       stop_machine_(std::move(stop_machine)) {}
@@ -55,14 +56,14 @@ void LossOrders::obey(const AcceptLoss& order, Instant now) {
   replica_.accept_loss(order.loss, now);
   if (is_repeated || replica_.status().entering != origin) return;
   attempt_ = {.origin = origin, .is_source = order.loss.source == self_};
-  longest_ttl_ = longest_known_ttl();
+  longest_ttl_ = longest_known_ttl(now);
   log::warn("an operator accepts the loss of saved writes",
             {{"tokens_above", origin.value}, {"grants_after_ms", order.grants_from.count()}});
 }
 
-TailReport LossOrders::obey(const ReadTail& order) {
+TailReport LossOrders::obey(const ReadTail& order, Instant now) {
   if (!is_under_way(order.origin)) return {};
-  if (!attempt_.tail) read_tail(order.after);
+  if (!attempt_.tail) read_tail(order.after, now);
   if (const std::optional<Bytes>& tail = attempt_.tail) {
     return {tail->size(), tail->substr(std::min(order.offset, tail->size()), kMaxTailPiece)};
   }
@@ -105,7 +106,7 @@ void LossOrders::begin_history(const AcceptLoss& order) {
 
 // Entries are read, and not executed, since one may be the request that crashes the state machine.
 // If that has halted the source, its tail begins there, and may have left memory.
-void LossOrders::read_tail(Slot after) {
+void LossOrders::read_tail(Slot after, Instant now) {
   const nopaxos::ReplicaStatus status = replica_.status();
   const bool is_executing = status.executed < status.standing.sync_point && !status.halted;
   const bool is_of_later_history = replica_.origin() > after;
@@ -129,6 +130,7 @@ void LossOrders::read_tail(Slot after) {
     for_each_request(*entry, [&](const nopaxos::Request& request) { reader.read(request); });
   }
   if (attempt_.read < status.end) return;
+  read_beyond_damage(now);
   leases::Tail tail = reader.tail();
   if (attempt_.is_source) {
     stop_machine_();
@@ -137,19 +139,39 @@ void LossOrders::read_tail(Slot after) {
   attempt_.tail = wire::encode(tail);
 }
 
+// A damaged disk's log ends at its first hole, but the writes after that were confirmed all the
+// same. A log with holes proves no configuration to be saved, so only its last is read, as doubted.
+void LossOrders::read_beyond_damage(Instant now) {
+  leases::TailReader& reader = *attempt_.reader;
+  const nopaxos::ClusterConfig* last = nullptr;
+  for (const nopaxos::Entry* entry : repair_.readable_after(attempt_.read, now)) {
+    if (const nopaxos::ClusterConfig* config = config_in(*entry)) last = config;
+    for_each_request(*entry, [&](const nopaxos::Request& request) { reader.read(request); });
+  }
+  if (last != nullptr) reader.read(*last);
+}
+
 // A leader may have answered the entries that this replica has only logged.
-leases::Millis LossOrders::longest_known_ttl() const {
+leases::Millis LossOrders::longest_known_ttl(Instant now) const {
   leases::Millis longest = machine_.longest_ttl();
-  const leases::Millis ceiling =
+  leases::Millis ceiling =
       leases::logged_limits(replica_.config()).value_or(machine_.limits()).highest_max_ttl();
   const nopaxos::ReplicaStatus status = replica_.status();
+  const auto note = [&](const nopaxos::Request& request) {
+    longest = std::max(longest, machine_.ttl_asked_by(request.body, ceiling));
+  };
+  for (const nopaxos::Entry* entry : repair_.readable_after(status.end, now)) {
+    const nopaxos::ClusterConfig* config = config_in(*entry);
+    if (const auto limits = config != nullptr ? leases::logged_limits(*config) : std::nullopt) {
+      ceiling = std::max(ceiling, limits->highest_max_ttl());
+    }
+    for_each_request(*entry, note);
+  }
   for (Slot slot = applied(status).next(); slot <= status.end; ++slot) {
     const nopaxos::LoggedEntry* logged = replica_.logged(slot);
     // It is on disk only, so the state machine is far behind.
     if (logged == nullptr) return std::max(longest, ceiling);
-    for_each_request(logged->entry, [&](const nopaxos::Request& request) {
-      longest = std::max(longest, machine_.ttl_asked_by(request.body, ceiling));
-    });
+    for_each_request(logged->entry, note);
   }
   return longest;
 }

@@ -7,6 +7,7 @@
 #include "leases/tail.h"
 #include "nopaxos/replica/replica.h"
 #include "server/reports.h"
+#include "storage/repair/repair.h"
 
 namespace tidelock::server {
 
@@ -15,12 +16,12 @@ namespace tidelock::server {
 class LossOrders {
  public:
   // After `stop_machine` returns, no other thread may use the machine until the next turn.
-  LossOrders(nopaxos::ReplicaIndex self, nopaxos::Replica& replica,
+  LossOrders(nopaxos::ReplicaIndex self, nopaxos::Replica& replica, storage::Repair& repair,
              const leases::LeaseMachine& machine, const leases::Limits& in_file,
              std::function<void()> stop_machine);
 
   void obey(const AcceptLoss& order, Instant now);
-  [[nodiscard]] TailReport obey(const ReadTail& order);
+  [[nodiscard]] TailReport obey(const ReadTail& order, Instant now);
   [[nodiscard]] TailReport obey(const GiveHolds& order);
   [[nodiscard]] leases::Millis longest_ttl() const { return longest_ttl_; }  // See ReplicaReport.
 
@@ -37,11 +38,13 @@ class LossOrders {
 
   [[nodiscard]] bool is_under_way(nopaxos::Slot origin) const;
   void begin_history(const AcceptLoss& order);
-  void read_tail(nopaxos::Slot after);
-  [[nodiscard]] leases::Millis longest_known_ttl() const;
+  void read_tail(nopaxos::Slot after, Instant now);
+  void read_beyond_damage(Instant now);
+  [[nodiscard]] leases::Millis longest_known_ttl(Instant now) const;
 
   nopaxos::ReplicaIndex self_;
   nopaxos::Replica& replica_;
+  storage::Repair& repair_;
   const leases::LeaseMachine& machine_;
   const leases::Limits& in_file_;
   std::function<void()> stop_machine_;

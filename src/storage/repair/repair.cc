@@ -57,12 +57,7 @@ bool Repair::advance(Instant now) {
   const nopaxos::ReplicaStatus status = replica_.status();
   if (status.phase == kFollowing || status.phase == kCatchingUp) led_at_ = now;
   if (now - led_at_ < timing_.donor_timeout) return false;
-  const Slot covered = own_snapshot().mark.slot;
-  if (!work_) {
-    Salvage found = storage_.salvage(covered);
-    obstacle_ = found.obstacle;
-    work_.emplace(std::move(found), network_, timing_, now);
-  }
+  begin_once(now);
   const std::optional<LastWrite>& last_write = work_->last_write;
   if (!last_write || is_given_up(last_write->standing, status) ||
       replica_.origin() > last_write->log.origin) {
@@ -70,8 +65,26 @@ bool Repair::advance(Instant now) {
   }
   if (mend_if_complete(*last_write, status.standing)) return true;
   fetching_ = true;
-  work_->fetch.advance(peers_, covered, now);
+  work_->fetch.advance(peers_, own_snapshot().mark.slot, now);
   return false;
+}
+
+void Repair::begin_once(Instant now) {
+  if (work_) return;
+  Salvage found = storage_.salvage(own_snapshot().mark.slot);
+  obstacle_ = found.obstacle;
+  work_.emplace(std::move(found), network_, timing_, now);
+}
+
+std::vector<const nopaxos::Entry*> Repair::readable_after(Slot slot, Instant now) {
+  std::vector<const nopaxos::Entry*> readable;
+  if (!storage_.may_be_mended()) return readable;
+  begin_once(now);
+  const auto& entries = work_->log.entries();
+  for (auto each = entries.upper_bound(slot); each != entries.end(); ++each) {
+    readable.push_back(&each->second.entry);
+  }
+  return readable;
 }
 
 bool Repair::mend_if_complete(LastWrite last_write, const nopaxos::Standing& present) {

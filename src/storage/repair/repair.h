@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "nopaxos/replica/replica.h"
 #include "nopaxos/snapshots/hole_fetch.h"
@@ -26,6 +27,10 @@ class Repair {
   // the replica must be made anew before any other call. Throws an Error if a write fails.
   [[nodiscard]] bool advance(Instant now);
 
+  // What can be read of a damaged log beyond `slot`, in order, though with holes. Some of it may
+  // have been replaced. Nothing for any other disk. It is valid until the next turn.
+  [[nodiscard]] std::vector<const nopaxos::Entry*> readable_after(nopaxos::Slot slot, Instant now);
+
   // Nothing unless it is fetching.
   [[nodiscard]] std::optional<nopaxos::Lack> lack() const;
   // Why no peer could help, once that is known.
@@ -40,6 +45,7 @@ class Repair {
     nopaxos::HoleFetch fetch;
   };
 
+  void begin_once(Instant now);
   [[nodiscard]] nopaxos::Prefix own_snapshot() const;
   [[nodiscard]] bool mend_if_complete(LastWrite last_write, const nopaxos::Standing& present);
 

@@ -1,0 +1,137 @@
+"""B15, D50, O8, U7: damaged disks together with a lift, an accepted loss and a rotation of the cluster key."""
+import json
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+from lab import BINARY, ROOT, finish, heal, need, shell, verdict, within
+from separate_files import Machine, Site
+
+
+def program_of(release: str) -> Path:
+    program = ROOT / ("build-released" if release == "0.2.0" else f"build-released-{release}") / "build/tidelock"
+    if not program.exists():
+        finish(77, f"skipped: run tests/released/build --release {release} tidelock")
+    return program
+
+
+def places_of(machine: Machine, text: str) -> list[tuple[Path, int]]:
+    return [(file, at) for file in machine.data.glob("journal-*") if (at := file.read_bytes().find(text.encode())) >= 0]
+
+
+def damage(machine: Machine, text: str) -> None:
+    """Changes one byte of the entry that has this text."""
+    file, at = need(places_of(machine, text), f"the journal lacks {text}")[0]
+    with file.open("r+b") as journal:
+        journal.seek(at)
+        journal.write(b"#")
+
+
+def acquire_some(site: Site, count: int) -> dict[str, int]:
+    """Each lease is in a frame of its own, and other frames follow the last."""
+    tokens = {}
+    for name in (f"entry-number-{index}" for index in range(count + 1)):
+        tokens[name] = json.loads(site.desk.must("acquire", name, "--ttl", "10m", "--json"))["token"]
+        need(within(20, lambda name=name: all(places_of(each, name) for each in site.replicas)), "a disk lacks the lease")
+    return tokens
+
+
+def cut_power(site: Site) -> None:
+    for machine in site.servers():
+        machine.process.kill()
+    for machine in site.servers():
+        machine.lose_power()
+
+
+def start(machines: list[Machine]) -> None:
+    for machine in machines:
+        machine.program = BINARY
+        machine.start()
+
+
+def judge_leases(site: Site, tokens: dict[str, int]) -> None:
+    site.desk.program = BINARY
+    if site.desk.cli("wait-healthy", seconds=40).returncode != 0:
+        verdict(False, f"the cluster did not come back: {site.desk.cli('status').stdout}")
+    lost = [name for name, token in tokens.items() if site.desk.persist("validate", name, token).returncode != 0]
+    verdict(not lost, f"of {len(tokens)} leases, these are lost: {lost}")
+
+
+def lift() -> None:
+    """The disks of RELEASE are found damaged at their first start on this release: DAMAGED of the five, and EMPTY more are empty."""
+    old = program_of(os.environ["RELEASE"])
+    site = Site(replicas=5, program=old, desk_program=old)
+    tokens = acquire_some(site, 5)
+    cut_power(site)
+    for machine in site.replicas[:int(os.environ.get("DAMAGED", 5))]:
+        damage(machine, f"entry-number-{machine.index}")
+    for machine in site.replicas[5 - int(os.environ.get("EMPTY", 0)):]:
+        machine.lose_disk()
+    start(site.servers())
+    judge_leases(site, tokens)
+
+
+def loss(beside_an_older_disk: bool) -> None:
+    """A disk that is left has a bad byte. After it come a cordon, a revocation and a long lease, all confirmed long ago."""
+    site = Site()
+    desk, (hurt, older, emptied) = site.desk, site.replicas
+    desk.must("add-principal", "leaked", desk.folder / "leaked", "--read", "printer")
+    time.sleep(0.5)  # So the disks know that it is saved.
+
+    def write(name: str, *machines: Machine) -> None:
+        desk.must("acquire", name, "--ttl", "1s")
+        need(within(20, lambda: all(places_of(each, name) for each in machines)), f"a disk lacks {name}")
+
+    write("early-entry", hurt, older)
+    time.sleep(0.5)
+    write("later-entry", hurt, older)
+    older.stop(signal.SIGTERM)
+    write("missed-entry", hurt)
+    desk.must("cordon", "bad-machine")
+    desk.must("revoke-principal", "leaked")
+    desk.must("acquire", "long", "--ttl", "9m")
+    write("last-entry", hurt)
+    cut_power(site)
+    damage(hurt, "early-entry")
+    damage(hurt, "missed-entry")  # No other disk has this one, so the repair cannot end.
+    for machine in [emptied] if beside_an_older_disk else [emptied, older]:
+        machine.lose_disk()
+    start(site.servers())
+    need(hurt.says("repairing the disk"), "no repair began")
+    site.accept_loss()
+    desk.must("confirm-principal", "default")
+    desk.cli("confirm-principal", "leaked")
+    revived = desk.cli("get", "printer", "--key", desk.folder / "leaked").returncode == 0
+    cordoned = '"cordon' in desk.must("get", "bad-machine", "--json")
+    shortened = desk.cli("shorten-wait", "--longest-ttl", "1m").returncode == 0
+    verdict(cordoned and not revived and not shortened,
+            f"the cordon is kept: {cordoned}; the revoked key works: {revived}; the wait is below a known lease: {shortened}")
+
+
+def rotation() -> None:
+    """The cluster key is rotated, and the old one retired, while a damaged replica waits for the entry that it lacks."""
+    site = Site(replicas=5)
+    site.share_the_key_file()
+    tokens = acquire_some(site, 1)
+    desk, hurt, others = site.desk, site.replicas[0], site.replicas[1:]
+    hurt.stop()
+    damage(hurt, "entry-number-0")
+    hosts = ", ".join(machine.host for machine in others + site.sequencers)
+    shell(f"nft 'add rule inet lab input ip saddr {{ {hosts} }} ip daddr {hurt.host} udp sport 7400 drop'")
+    hurt.start()
+    need(hurt.says("repairing the disk"), "no repair began")
+    desk.must("rotate-cluster-key")
+    desk.must("write-principal-key", "default", desk.folder / "client.key")
+    desk.must("retire-cluster-key", "--force")
+    for machine in others:  # Or the serving group would simply admit it.
+        machine.stop()
+    heal()
+    start(others[:1])
+    need(hurt.says("disk repaired"), "the disk was not repaired")
+    start(others[1:])
+    judge_leases(site, tokens)
+
+
+{"lift": lift, "loss": lambda: loss(False), "loss-beside-an-older-disk": lambda: loss(True), "rotation": rotation}[sys.argv[1]]()

@@ -154,8 +154,11 @@ def elsewhere(tries: int = 6) -> None:
     verdict('"cordon' in shown, shown)
 
 
-def deposed_leader(lifts: bool) -> None:
-    """The one replica that is left still runs. As a leader it executed a write that was then reported as not executed."""
+def deposed_leader(lifts: bool, is_saved: bool = False) -> None:
+    """The one replica that is left still runs. As a leader it executed a write that was then reported as not executed.
+
+    With `is_saved` it hears just the same. But the write waits in the others' sockets, so it is confirmed in their view.
+    """
     site = Site(max_ttl="1s")
     desk, name = site.desk, fresh_name()
     retune(site, 'failure_timeout = "1s"')  # So the leader goes on for a while without its followers.
@@ -178,7 +181,8 @@ def deposed_leader(lifts: bool) -> None:
     # The write reaches the leader alone. The others are paused, so they elect nobody meanwhile.
     for machine in others:
         machine.process.send_signal(signal.SIGSTOP)
-    drop([leader, *site.sequencers], others)
+    if not is_saved:
+        drop([leader, *site.sequencers], others)
     caller = threading.Thread(target=call)
     caller.start()
     time.sleep(1.5)  # By then the client only asks what became of its write.
@@ -193,7 +197,8 @@ def deposed_leader(lifts: bool) -> None:
     for machine in others:
         machine.process.send_signal(signal.SIGCONT)
     caller.join()
-    need(isinstance(outcomes[0], tidelock.errors.NotExecutedError), f"the call ended as {outcomes[0]!r}")
+    is_as_planned = not isinstance(outcomes[0], tidelock.Error) if is_saved else isinstance(outcomes[0], tidelock.errors.NotExecutedError)
+    need(is_as_planned, f"the call ended as {outcomes[0]!r}")
 
     cut_power(site, [leader], sparing=leader)
     listed = accept_loss(desk)
@@ -289,4 +294,5 @@ def earlier_release() -> None:
 
 {"follower": follower, "elsewhere": elsewhere, "removed-proxy": removed_proxy, "second-attempt": second_attempt,
  "refused-uncordon": lambda: deposed_leader(True), "refused-cordon": lambda: deposed_leader(False),
+ "resolved-cordon": lambda: deposed_leader(False, is_saved=True),
  "lowered-limit": lowered_limit, "long-and-on-disk": long_and_on_disk, "earlier-release": earlier_release}[sys.argv[1]]()

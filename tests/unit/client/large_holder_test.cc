@@ -46,6 +46,31 @@ TEST_F(LargeHolder, NoDueRenewalIsRefused) {
   EXPECT_GE(renewed_ttls.size(), held.size());
 }
 
+// A keep-alive that is given up in the outage has an unknown outcome, which is no refusal.
+TEST_F(LargeHolder, NoneOfTheLibrarysOwnIsRefusedThoughThereIsNoRoomForGroups) {
+  world.service.room_for_groups = leases::kOwnGroups;
+  std::size_t renewed = 0;
+  const auto count = [&](const Reply& reply) {
+    if (reply.as<leases::Renewed>() != nullptr) {
+      ++renewed;
+    } else if (reply.outcome != Outcome::kUnknown) {
+      ++failed;
+    }
+  };
+  const Upkeep upkeep{.auto_renew = true, .on_renewal = [&](auto&&...) { return count; }};
+  const auto keep = [this](Acquired&& got) { held.push_back(got.holdings.at(0)); };
+  for (std::size_t i = 1; i <= Client::kMaxQueued + 2000; ++i) {
+    ada.acquirer.acquire(std::to_string(i), {30s}, {}, world.now, {upkeep, keep});
+    if (i % 1000 == 0) world.run_until([&] { return ada.client.idle(); });
+  }
+  cut_off_for(11s);
+  renewed = 0;
+  world.run_for(1s);
+  EXPECT_EQ(failed, 0);
+  EXPECT_GE(renewed, held.size());
+  held.clear();
+}
+
 TEST_F(LargeHolder, TheLeaseThatEndsFirstIsRenewedFirst) {
   hold(2000, 30s);
   world.run_for(4s);

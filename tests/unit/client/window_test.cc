@@ -151,8 +151,10 @@ TEST(Window, AConfirmThatFindsTheResultTableFullPromotesTheWritesThatItWaitsFor)
 // The principal is at its quota of results. Ada has 1,000 leases of 3 s, and each of her callers
 // tries a taken name every 100 ms. Returns how often a lease of hers changed its standing.
 std::size_t doubts_beside_busy_answers(int callers, Duration round_trip,
-                                       const Bytes& name = "taken", std::size_t value = 200) {
+                                       const Bytes& name = "taken", std::size_t value = 200,
+                                       std::uint32_t room_for_groups = UINT32_MAX) {
   World world({.max_results = 1});
+  world.service.room_for_groups = room_for_groups;
   const leases::Acquire taken{name, {7}, {.ttl = 1h, .value = Bytes(value, 'v')}};
   world.await(world.user().write(taken));
   auto& ada = world.user();
@@ -190,6 +192,20 @@ TEST(Window, RenewalsLeaveTheReserveToLongBusyAnswers) {
 TEST(Window, TheLongestBusyAnswersCostNoLeaseThoughTheServiceIsFar) {
   const Bytes name(leases::kMaxName, 'n');
   EXPECT_EQ(doubts_beside_busy_answers(130, 40ms, name, leases::kMaxValue), 0);
+}
+
+// Ada's principal has no room for further groups, so most of her leases are renewed one by one.
+TEST(Window, BusyAnswersCostNoLeaseThatIsRenewedAlone) {
+  constexpr std::uint32_t kRoom = leases::kOwnGroups;
+  EXPECT_EQ(doubts_beside_busy_answers(30, 10ms, "taken", 200, kRoom), 0U);
+  EXPECT_EQ(doubts_beside_busy_answers(130, 30ms, "taken", 200, kRoom), 0U);
+  EXPECT_EQ(doubts_beside_busy_answers(130, 30ms, "taken", leases::kMaxValue, kRoom), 0U);
+}
+
+TEST(Window, TheLongestBusyAnswersCostNoLeaseThatIsRenewedAlone) {
+  const Bytes name(leases::kMaxName, 'n');
+  KNOWN_ISSUE(doubts_beside_busy_answers(130, 25ms, name, leases::kMaxValue, leases::kOwnGroups) ==
+              0);
 }
 
 // Ada holds a lease for 6 s, so a renewal is due after 1 s. Ordinary calls take 4 s.

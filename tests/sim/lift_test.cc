@@ -1,6 +1,7 @@
 // A cluster that an earlier release left below the oldest served version is lifted to it.
 #include "sim/old_cluster.h"
 #include "sim/story.h"
+#include "sim/trusting.h"
 
 namespace tidelock::sim {
 namespace {
@@ -117,6 +118,21 @@ TEST_P(Lift, SurvivesACrashOrAPowerCutAtAnyStep) {
     cluster.heal();
     stopped.expect_one_lift_and_every_lease();
     cluster.settle();
+  }
+}
+
+TEST_P(Lift, WaitsForTheOperatorIfTwoDisksAreEmptyAfterAPowerCut) {
+  for (plan.seed = 0; plan.seed < 10; ++plan.seed) {
+    SCOPED_TRACE(plan.seed);
+    StoppedOldCluster stopped(plan);
+    Cluster& cluster = stopped.cluster;
+    for (ReplicaHost& host : cluster.replicas()) host.cut_power();
+    for (const int index : {3, 4}) cluster.replicas()[index].wipe();
+    cluster.heal();
+    cluster.run_for(2s);
+    ASSERT_EQ(cluster.world().invariants.newest_view(), stopped.old.view);
+    ASSERT_TRUE(trust_disks_if_needed(cluster));
+    stopped.expect_one_lift_and_every_lease();
   }
 }
 

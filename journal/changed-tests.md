@@ -236,3 +236,51 @@ The numbers are from that reader's runs of the simulator. Everything else was on
 | `holders_test.py`: a reader closes before the interrupt | stricter | It wants exit 0, and can no longer be skipped. |
 | `known.py`, `promises/run`, `judge`, `two_lost_beside_an_old_release.py`, `second_set_test.cc`, `streams_test.cc`, `client_test.cc`, `posix_disk_test.cc`, the bench's recorder | stricter | `old_cluster_key` moved to `keys.py` with the same faults and no excuse. |
 | the other mutants, fixtures and lists of tests | as strict | They follow moved code. `late-poll-replaces-a-grant` plants its bug in another place, for the same test. |
+
+## The changes after 8d013286
+
+An independent reader, who wrote none of these, read every hunk that changes or deletes a line of a test, a checker or a mutant. Only the rows that give a result were run.
+
+### Made strict again
+
+| change | what still needed it | now |
+|---|---|---|
+| `golden/reports_test.cc` went with 0.2.0's encoding | It alone pinned the phases, events and latency buckets, which today's reports give by number. | `Golden.TheNumbersInReports` has those lines of the same golden file. |
+| the client's tests no longer run a second time without keep-alives | The library still renews one by one beyond 256 leases, if a principal has no room for groups. | `Window.BusyAnswersCostNoLeaseThatIsRenewedAlone` passes. **With the longest answers, leases lapse at a round trip of 25 ms,** where the deleted mode lapsed only at 40 ms. That is an expected failure again. |
+| `LargeHolder.*` renew through a helper of the tests | They no longer ran the library's own renewals. | One more test does, and none is refused. The order by deadline holds only within a client's queue: with refused groups, the most urgent of 2,001 leases was renewed 1,965th, within the same second. |
+| `two_lost_beside_an_old_release.py` is deleted | Old servers are gone, but two empty disks beside three old ones are not. | `Lift.WaitsForTheOperatorIfTwoDisksAreEmpty…` passes. |
+
+The reader also ran all the client's tests with room for only each client's own groups. Three more failed. One counts plain renewals, and two show a known issue: polls lose turns on a slow path.
+
+### Weaker, and left so
+
+| change | is it justified, and does it hide a defect? |
+|---|---|
+| CI no longer runs the sweeps, or the tests of real servers, under the address sanitizer | **It could hide one:** a memory error in the code that only real servers run. `make test-long` has them, and nothing runs that by itself. The thread sanitizer still runs real servers. |
+| no test runs an `upgrade finalize` that changes anything, and the sweep has none | Until there is a later cluster version it has nothing to change. Four cases of `beside_release_0_4.py` are skipped for that long. The refusal for a silent server (U1) has no test. |
+| the simulator's plain keepers renew by hand | The load is the same, but no story there runs the library's fall-back. This and the new plans also redraw every pinned seed, so those no longer replay the runs for which they were pinned. |
+| `holders_test.py`: three expected failures pass a flag, and one waits 30 s, and not 5 | N36 allows it. Without a flag those cases fail as before, and no test shows that. |
+| `test_a_stopped_loop_wins_no_lease` waits for the name | The loop still wins the lease, and keeps it for up to two TTLs. The test shows only that it ends. |
+| two expected failures of `DeferredChanges` are gone | `TrailOfAGang.*` check the trail as strictly. A watcher of a member still misses such a holder, and no test shows that. |
+| `Scrub.MendsTheHeader…` became a test of the repair | The disk is `lost` until it has repaired itself, which takes no peer. |
+| the new sweep of damaged disks was narrowed three times | Each was a failure of progress, and its last part still damages anything. One is a known issue, and another a stated limit. The third allows `trust-disks` after the repaired disks have elected a leader. |
+| `LoggedBeforeALoss.*` became `Tails.*` | Stricter in most cases. A cordon whose condition failed, or whose principal a tail revokes, is now held. A revoked principal stays listed, with no key and no rights. |
+| `log_tails.py refused-cordon` wants the name cordoned | It pins a breach of B8's letter, which [no rule avoids](bugs/a-cordon-beyond-the-sync-point.md#an-independent-readers-attempt-to-refute-that). |
+| `StolenProxyKey.MakesNoPrincipalsKey` is deleted | The defect stays, as a stated limit. New tests check that a retirement ends what the thief made. |
+| simulator: a client that borrows a lease reports no belief in its gang | Only one story borrows. The belief was read on the wrong host's clock. |
+
+### As strict, or their subject is gone
+
+| change | verdict |
+|---|---|
+| tests of the record of the longest TTL, of `cluster.key.revoked`, and of the waits' lengths | Gone with those files. The successors are stricter: they look for a second holder, or a revived key. Fixtures now give `shorten-wait` the true TTL, and `IsNotShortenedBelowTheLapse…` still checks the 10 s. |
+| `Restoring.ThatFailsBetweenItsKeys…`, and the keys' match in `OneOfSeveralRestoresSucceeds` | `restore` writes no client key. |
+| tests of 0.2.0's clients, commands and frontends, `PreVotes.*`, `ReadBeforeFinalize.*`, and two mutants | Their code is gone. The other mutants plant the same bugs in moved code. |
+| Go's three tests of polls over a rate, and its quarters of a group | Gone with that pacing. So few waits always have a group. |
+| the lease machine's stories run at version 3 | Stricter for what ships. Five assert version 3's rule in place of version 1's, which the golden logs still pin. |
+| the simulator's checkers | Stricter: two excuses for old versions are gone, and nothing may be saved before the lift. |
+| `Reconfiguration.*` change a limit, `Servers.AReplicaWithOtherLimits…`, `Streaming.GoesOnAtThePace…`, `Protocol.ARealGate…` | As strict, for a new rule. |
+| `beside_release_0_2.py` and `_0_3.py` became `_0_4.py` and `lift_beside_old_servers.py` | Every case whose subject exists is there, with the same checks. `ended-keys` no longer loses its writes, since no earlier `accept-loss` is obeyed. `first-start` goes back only if the cluster began at the old version. |
+| `silent_spare.py` grants no right before its kill; `ReportSizes` counts no old clients | As strict. No check used the right, and this release's reports have no such count. |
+| `test_jobs.py`'s stalled loop became `test_pools.py` | Stricter: it has a real rival, and must pass. |
+| `tests/run-queue` passes a kind that has no tests | An empty suite still fails. |

@@ -15,3 +15,13 @@ So the danger was removed in its place: [no recovery trusts a record](the-longes
 Without that, a running server of 0.2.0 would look stopped. A new replica would then start beside it, and `status` could name no remedy.
 
 Of 0.3.0's spares, only the reading of their note of whom they replace is left, since a cluster can be lifted in the middle of a replacement.
+
+## An independent reader's attempt to refute that
+
+**The argument stands.** The reader compared the sources of 3615f92 and 8d013286, and ran neither.
+
+- The two releases' golden `orders.bin` differ in one byte, which is the sample's own cluster version. 0.4.0 adds two optional fields to orders, and only a spare and the search for a proxy set them.
+- `set-limit` reads the configuration and sends it back with the cluster's own version. Its limits and the challenge have the same fields in both, so a server has nothing to send that only 0.4.0 would echo.
+- No report makes only 0.3.0 give up. It skips unknown fields, 0.4.0 added no enum value to them, and its `set-limit` does not look at how high the version is.
+
+A server could refuse the orders of both releases once a later cluster version is finalized, since 0.4.0's commands are needed only through the roll.

@@ -108,3 +108,23 @@ A disk of an earlier history, or of another set of disks, reports nothing.
 The old test of a deposed leader never got its call answered, so the write was allowed to take effect. The new ones demand "not executed" first.
 
 **A wrong guess.** One test was to send a refused cordon and a refused uncordon together. With its followers paused, the leader's disk never showed the cordon, so they are two cases.
+
+## An independent reader's attempt to refute that
+
+**The argument stands, and its two runs are now tests.** `log_tails.py resolved-cordon` is `refused-cordon` without one firewall rule, so the stamp waits in the paused followers' sockets.
+The leader hears nothing from them in either run, and nothing from anybody once they wake. One caller is told "not executed", and the other that its cordon was saved.
+
+| what might tell them apart | why it does not |
+|---|---|
+| later stamps, and their `saved` field | The sequencer has no majority in either run while the leader still hears it. |
+| the client's Resolve, if the leader logged it | It is sent in both. In one it bars the write, and in the other it returns the write's result. |
+| a later session or view, or the leader's memory | Both runs have the new view, and the leader hears of neither. |
+| the caller's certificate | It would, but the caller may have exited, and a missing certificate proves nothing. |
+
+Three changes of the protocol escape it, each by changing what callers are told. None was built.
+
+| change | cost |
+|---|---|
+| Never report a cordon as not executed, but as unknown. | B8 would hold to the letter. The name is still cordoned after a read showed that it was not, and released clients do not change. |
+| Never report success once a Resolve is sent, and drop a write whose Resolve is in the tail. | It mends only a leader that heard the Resolve. A saved cordon is reported as unknown (B7), and is dropped though others have read it. |
+| Confirm a cordon only once a majority's disks prove it saved, and drop every tail. | Both promises hold only if a disk with the bare entry no longer counts as having it. Each cordon takes a second sync, and fewer survive than today. |

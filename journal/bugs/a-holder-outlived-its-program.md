@@ -46,3 +46,15 @@ b36f8a9e deleted that walk, and was undone. Every default that could take its pl
 **Cost.** With neither flag, the rows above still keep their leases.
 
 **Tests.** `test_a_holder_ends_…`, `test_a_holder_under_another_user…` and `test_a_lifeline_that_cannot_be_followed_is_refused` in `holders_test.py`. Those of a daemon, a PID namespace and a killed reader pass a flag. `test_a_holder_outlasts_a_detached_worker…` shows that worker.
+
+## An independent reader's attempt to refute that
+
+**The argument stands,** on paper, for as long as a program may read the grant, close the pipe and work on. The grant is only text, so any process that saw it may have passed it on, even through a file.
+
+| idea | its twin |
+|---|---|
+| Go by the reader's exit status: a killed daemon has a signal, and a finished worker has 0. | A program kills its worker once it has the grant. A daemon that crashes exits with 1, as a worker may after its work. |
+| Ask for a signal at the parent's death, which crosses a PID namespace. | The parent there is `unshare` or a container's runtime, which outlives the program. |
+| Refuse to start only where the reader cannot be seen. | This one is never wrong in silence. But it refuses every `campaign` that is a container's own process, and works today. |
+
+What is left errs on the safe side: a lease lasts too long, and never has two holders.

@@ -187,3 +187,4 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [bench-checker](bench-checker.md): checking millions of answers without a search.
 - [lost-leases-in-the-bench](lost-leases-in-the-bench.md): seeing a lost lease with no witness, when a lapse fails a run, and two false alarms under flow control.
 - [costs-since-3615f92](costs-since-3615f92.md): `peak-loss` and `region` before and after the fixes of release 0.4.0.
+- [counterexamples](counterexamples.md): thirteen executions that broke a draft or a published protocol, and the story that keeps each.

@@ -44,4 +44,4 @@ But it left only a fuzzer to notice the next reason. `Protocol.SchedulingResults
 
 ## Still open
 
-Gangs are [counted loosely](../../docs/known-issues.md#a-quota-or-a-right-runs-out) near the limits on waiters. That is from reading, and has no test.
+Gangs are [counted loosely](../../docs/known-issues.md) near the limits on waiters. That is from reading, and has no test.

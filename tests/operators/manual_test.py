@@ -1,4 +1,4 @@
-"""The tutorial and the setup of three machines, run from the manual's own text."""
+"""The tutorial, the setup of three machines and some operators' recipes, run from the manual's own text."""
 
 import contextlib
 import os
@@ -38,6 +38,16 @@ class Tutorial(Running):
         for (command, expected), output in zip(shown, printed.split(NEXT + "\n"), strict=True):
             output = re.sub(r"(?m)^ *[\d.]+ s  .*\n", "", output)  # The progress of wait-healthy.
             self.assertEqual(without_tokens_and_times(output), without_tokens_and_times(expected), command)
+
+class Recipes(Running):
+    def test_each_command_succeeds(self):
+        self.environment["PATH"] = f"{Path(PROGRAM).parent}:{os.environ['PATH']}"
+        for page, heading in (("security.md", "## Keys and principals\n"), ("lifecycle.md", "## Back up\n")):
+            script = blocks(page, "sh", heading)[0]
+            ran = subprocess.run(["bash", "-ec", script], cwd=self.folder, env=self.environment, text=True,
+                                 capture_output=True, timeout=600)
+            self.assertEqual(ran.returncode, 0, f"{page}: {ran.stderr}")
+
 
 class ThreeMachines(Configured):
     """Each machine is a folder and a loopback address, and the test starts what systemd would."""

@@ -19,7 +19,7 @@ constexpr nopaxos::ReplicaSet kAll{true, true, true, true, true};
 class Diagnosing : public testing::Test {
  protected:
   Diagnosing() {
-    const ProcessReport process{.charter = charter_of(config)};
+    const ProcessReport process{.charter = charter_of(config), .build = this_build()};
     const ReplicaReport follower{
         process,
         {.phase = Phase::kFollowing, .standing = {.trust = Trust::kVerified}, .voting = true}};

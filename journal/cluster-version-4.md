@@ -101,6 +101,7 @@ A replica of 0.4.0 would vote for a compact batch, and skip it as malformed. So 
 counts it as malformed, and goes on serving. The simulator checks that no batch is compact before the version is saved.
 
 - A replica that missed the finalize can still log compact batches in its old view. So one of those raises its disk's format, as the configuration does.
+- **A spare of 0.4.0 passed for a new one,** as the fault case `old-spare` showed. Finalize had known an old spare by its silence, and 0.4.0's is not silent. A spare now says which version it has.
 - New keys have both marks. A frontend of 0.4.0 names its connections by the mark of version 3, and must name them as ours do.
 - With one version to serve, every new log had begun at the latest. It again begins at the version of its disks and keys, so 0.4.0 can run what its `init` made.
 - The sequencer's window, and the work between snapshots, are bounds on time. They count what a batch would take in the plain encoding.

@@ -72,7 +72,7 @@ ClusterStatus Operator::survey(Duration patience) {
     if (net::now() >= give_up_at) break;
     if (net::now() >= ask_at) {
       Inquire inquiry;
-      if (spare_) inquiry.spare = {*spare_, port_.keyring().fingerprint};
+      if (spare_) inquiry.spare = {*spare_, port_.keyring().fingerprint, nopaxos::kLatestVersion};
       for (const nopaxos::Node node : awaited) port_.send(node, {number_, inquiry});
       ask_at = net::now() + kAskAgainAfter;
     }

@@ -42,6 +42,18 @@ std::string describe_obstacles(const UpgradeStatus& upgrade) {
                      fmt::join(upgrade.obstacles, ", "));
 }
 
+std::vector<std::uint8_t> outdated_spares(const std::vector<const ReplicaReport*>& reports,
+                                          const config::Config& config) {
+  std::vector<std::uint8_t> outdated;
+  for (std::size_t index = 0; index < config.spares.size(); ++index) {
+    const auto names_it = [&](const ReplicaReport* report) {
+      return report->spares && (report->spares->outdated.value_or(0) >> index & 1U) != 0;
+    };
+    if (std::ranges::any_of(reports, names_it)) outdated.push_back(index);
+  }
+  return outdated;
+}
+
 // `reports` are those of the cluster's own history.
 bool has_changed_over(const std::vector<const ReplicaReport*>& reports,
                       const config::Config& config) {
@@ -92,6 +104,9 @@ std::optional<UpgradeStatus> upgrade_status(const ClusterStatus& status,
     // An old spare would join as a learner that never catches up, and so keep other spares out.
     for (const std::uint8_t index : unheard_spares(status, config)) {
       upgrade.obstacles.push_back(fmt::format("spare {} is silent or runs an old release", index));
+    }
+    for (const std::uint8_t index : outdated_spares(reports, config)) {
+      upgrade.obstacles.push_back(fmt::format("spare {} runs an old release", index));
     }
     upgrade.stage = upgrade.obstacles.empty() ? kReady : kRolling;
   } else if (!has_changed_over(reports, config)) {

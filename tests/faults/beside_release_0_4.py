@@ -73,8 +73,10 @@ def ended_keys() -> None:
 
 
 def commands(servers: Path, desk: Path) -> None:
-    """One release's commands operate the other's servers."""
-    site = Site(program=servers, desk_program=desk)
+    """One release's commands operate the other's servers, in a cluster that the older release made."""
+    site = Site(program=OLD, desk_program=desk)
+    if servers != OLD:
+        site.restart(site.servers())
     desk, key = site.desk, FOLDER / "scripts.key"
     desk.must("add-principal", "scripts", key, "--hold", "scripts/")
     token = json.loads(desk.must("acquire", "scripts/one", "--ttl", "10m", "--json", "--key", key))["token"]

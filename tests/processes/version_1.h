@@ -17,7 +17,7 @@ inline void init_at_version_1(const config::Path& file, const config::Config& co
   create_cluster_key(config, seal::Roles::kWithout);
   create_client_key(config);
   const Bytes state = leases::LeaseMachine(config.limits)
-                          .successor_snapshot(config.limits, leases::LeaseMachine::Keys::kNew);
+                          .successor_snapshot(config.limits, leases::LeaseMachine::Keys::kInForce);
   for (std::size_t index = 0; index < config.replicas.size(); ++index) {
     const storage::PosixDisk::Options options = disk_options(config, index);
     std::filesystem::create_directories(options.directory);

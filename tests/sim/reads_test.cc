@@ -199,6 +199,7 @@ TEST_F(ReadInAGroupOfThree, IsNotRunOnADeposedLeadersSpeculativeState) {
   votes.lift();
   cluster.run_until("the earlier call ends", [&] { return earlier->ended(); });
 
+  cluster.trap(!to(deposed) && carrying<nopaxos::ReadBatch>());  // Or another might answer first.
   Trap& batch = cluster.trap(to(deposed) && carrying<nopaxos::ReadBatch>());
   const Trap& results = cluster.trap(from(deposed) && carrying<nopaxos::ReadResults>());
   get_printer();

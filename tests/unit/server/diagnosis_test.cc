@@ -49,7 +49,7 @@ TEST_F(Diagnosing, AHealthyClusterHasNoFindings) {
 
 TEST_F(Diagnosing, ProxiesWithOneProblemShareAFindingAndNoneIsBlamedForAnOutage) {
   config.proxies = config::on_one_machine("", net::Address::resolve("127.0.0.1:1"), 3).proxies;
-  status.proxies.assign(3, ProxyReport{{.charter = charter_of(config)}});
+  status.proxies.assign(3, ProxyReport{{.charter = charter_of(config), .build = this_build()}});
   status.proxies[1]->frontend.stats.in_service = true;
   for (auto& sequencer : status.sequencers) sequencer->proxies = 1 << 1;
   EXPECT_FALSE(status.healthy());

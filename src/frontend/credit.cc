@@ -7,23 +7,32 @@ namespace {
 
 constexpr Duration kQueue = 5ms;
 constexpr Duration kLongestHold = 1s;
-constexpr Duration kSpan = 250ms;
-// A longer hold time would leave a slow or distant group idle for too much of each span.
-constexpr Duration kLongestDrained = 50ms;
+constexpr Duration kShortestSpan = 250ms;
+constexpr int kHoldsInASpan = 16;  // At least.
+constexpr Duration kLongestSpan = kHoldsInASpan * kLongestHold;
 // A frontend that has room counts as answering at least the configured window in this time.
 constexpr Duration kIdleTurnover = 100ms;
 
+// Each span is a multiple of the shorter ones, so frontends with different hold times agree on some
+// of the ends.
+Duration span_for(Duration hold) {
+  Duration span = kShortestSpan;
+  while (span < kHoldsInASpan * hold) span *= 2;
+  return span;
+}
+
 }  // namespace
 
-void Credit::Shortest::add(Duration latency, std::int64_t in_span) {
-  if (span < 0) of_span.fill(latency);
-  if (std::exchange(span, in_span) != in_span) of_span = {latency, of_span[0]};
+void Credit::Shortest::add(Duration latency, Duration span, Instant now) {
+  if (began_at == Instant::min()) of_span.fill(latency);
+  if (began_at <= now - span) *this = {{latency, of_span[0]}, now};
   of_span[0] = std::min(of_span[0], latency);
 }
 
-void Credit::on_answer(const Call& call, Duration silence, Instant now) {
-  (call.only_reads ? reads_ : writes_).add(now - call.forwarded_at, now.time_since_epoch() / kSpan);
-  round_.longest_silence = std::max(round_.longest_silence, silence);
+void Credit::on_answer(const Call& call, Instant now) {
+  const Duration latency = now - call.forwarded_at;
+  (call.only_reads ? reads_ : writes_).add(latency, span_for(hold()), now);
+  if (!call.only_reads) round_.shortest_write = std::min(round_.shortest_write, latency);
   if (now - round_.began_at >= 2 * hold()) end_round(now);
   if (call.priority == Priority::kOrdinary) round_.answered += call.cost;
 }
@@ -31,10 +40,12 @@ void Credit::on_answer(const Call& call, Duration silence, Instant now) {
 void Credit::end_round(Instant now) {
   // It falls slowly, so that a stall does not narrow the window for the backlog that it leaves.
   rate_ = std::max<std::uint64_t>(round_.answered * 1s / (now - round_.began_at), rate_ * 7 / 8);
-  if (!round_.filled || !last_round_.filled) rate_ = std::max(rate_, idle_rate());
-  // A queue moves steadily, and one pause is only a stall. Two show that the syncs have slowed.
-  const Duration pause = std::min(round_.longest_silence, last_round_.longest_silence);
-  if (pause > 2 * hold()) writes_.of_span.fill(pause);
+  // The window makes no queue this long, and a stall does not last for two rounds. So the disks or
+  // the links have slowed, and need not wait for the spans to show it.
+  const Duration shortest = std::min(round_.shortest_write, last_round_.shortest_write);
+  if (shortest > 2 * hold() && shortest != Duration::max()) writes_.of_span.fill(shortest);
+  saturated_ = round_.filled && last_round_.filled;
+  if (!saturated_) rate_ = std::max(rate_, idle_rate());
   last_round_ = std::exchange(round_, {.began_at = now});
 }
 
@@ -47,16 +58,19 @@ Duration Credit::hold() const {
 
 std::uint64_t Credit::window(Instant now) const {
   const Duration held = hold();
-  const std::uint64_t earned = std::max<std::uint64_t>(rate_ * held / 1s, round_.answered / 2);
-  // A standing queue would be in every latency, and pass for distance. So a full window drains
-  // once in each span. That works only if all frontends do it at once, by the sequencer's clock.
-  const Duration phase = (now.time_since_epoch() + clock_offset_) % kSpan;
-  const bool drains = last_round_.filled && held <= kLongestDrained && kSpan - phase < held * 3 / 2;
-  return (drains ? earned / 8 : earned) + settings_.spare_credit;
+  const std::uint64_t usual = rate_ * held / 1s;
+  // A burst has no rate yet. As in TCP's slow start, each answer then makes room for two calls.
+  if (!saturated_) return usual + round_.answered + settings_.spare_credit;
+  // A standing queue would be in every latency, and pass for distance. So the window drains at the
+  // end of each span. That works only if all frontends do it at once, by the sequencer's clock.
+  const Duration span = span_for(held);
+  const bool drains = span - (now.time_since_epoch() + clock_offset_) % span < held * 3 / 2;
+  return (drains ? usual / 8 : usual) + settings_.spare_credit;
 }
 
 void Credit::set_sequencers_clock(Instant reading, Instant now) {
-  clock_offset_ = 2 * kSpan + reading.time_since_epoch() % kSpan - now.time_since_epoch() % kSpan;
+  clock_offset_ = 2 * kLongestSpan + reading.time_since_epoch() % kLongestSpan -
+                  now.time_since_epoch() % kLongestSpan;
 }
 
 }  // namespace tidelock::frontend

@@ -19,9 +19,8 @@ class Credit {
  public:
   explicit Credit(const nopaxos::FlowSettings& settings) : settings_(settings) {}
 
-  // A call of either priority has been answered, after `silence` in which none was.
-  void on_answer(const Call& call, Duration silence, Instant now);
-  void on_full() { round_.filled = true; }  // A call waits for the window.
+  void on_answer(const Call& call, Instant now);  // Of either priority.
+  void on_full() { round_.filled = true; }        // A call waits for the window.
   void set_sequencers_clock(Instant reading, Instant now);
 
   [[nodiscard]] std::uint64_t window(Instant now) const;
@@ -29,17 +28,17 @@ class Credit {
  private:
   // The shortest latency in the last two spans that had any: the time to save, without queues.
   struct Shortest {
-    void add(Duration latency, std::int64_t in_span);
+    void add(Duration latency, Duration span, Instant now);
     [[nodiscard]] Duration get() const { return std::ranges::min(of_span); }
 
     std::array<Duration, 2> of_span{};
-    std::int64_t span = -1;
+    Instant began_at = Instant::min();  // This span.
   };
   // The rate is measured over rounds of two hold times.
   struct Round {
     Instant began_at;
     std::uint64_t answered = 0;
-    Duration longest_silence{};
+    Duration shortest_write = Duration::max();
     bool filled = false;
   };
 
@@ -50,8 +49,9 @@ class Credit {
   const nopaxos::FlowSettings& settings_;
   Shortest reads_, writes_;
   Round round_, last_round_;
+  bool saturated_ = false;            // Calls waited for the window in each of the last two rounds.
   std::uint64_t rate_ = idle_rate();  // In units a second.
-  Duration clock_offset_{};  // From this clock to the sequencer's, modulo a span.
+  Duration clock_offset_{};           // From this clock to the sequencer's, modulo every span.
 };
 
 }  // namespace tidelock::frontend

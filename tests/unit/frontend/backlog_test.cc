@@ -208,7 +208,7 @@ TEST_F(Queueing, NoCopyJoinsACallThatStillWaits) {
 
 TEST_F(Queueing, TheOperatorWaitsOneTurnThoughItsHostFloods) {
   call(ada, kMaxBacklog, kRenewal);
-  serve(1);
+  serve(kOneAtATime.turn + 1);  // The frontend's own list of the principals takes a turn too.
   Client admin{3, leases::kOperator};
   admin.host = ada.host;
   call(admin);

@@ -42,6 +42,7 @@ class Advisor {
   [[nodiscard]] Duration usual_latency() const {
     return std::max(mean_ + 3 * deviation_, settings_.shortest_advice);
   }
+  [[nodiscard]] Duration mean_latency() const { return mean_; }
 
  private:
   static constexpr std::uint64_t kReadsThatCount = 20;  // In a row: then writes are rare enough.

@@ -14,14 +14,13 @@ struct FlowSettings {
   // ---- At each frontend, for each priority
 
   // The most that is forwarded and not answered, like etcd's MaxInflightMsgs. A fast group
-  // multiplies it (sequencer/window.h). Ordinary calls must also have credit (frontend/credit.h).
+  // multiplies it (sequencer/window.h).
   ByPriority<std::uint32_t> window{4096, 4096};
   std::uint32_t max_backlog = 1 << 18;  // Waiting for room in the window.
   std::uint32_t backlog_shares = 8;     // One host may fill 1/N of the backlog's free space.
   std::uint32_t urgent_shares = 16;     // One host may fill 1/N of the urgent window.
-  // Added to the ordinary credit, so that a frontend with a small part of a full group gains on one
-  // with a large part.
-  std::uint32_t spare_credit = 64;
+  // The hosts that have calls divide the ordinary window equally, into at most this many shares.
+  std::uint32_t ordinary_shares = 64;
   // What one principal, host or connection may forward while the others wait. A usual batch takes
   // one turn, so well-behaved clients are served first come, first served.
   std::uint32_t turn = 64;

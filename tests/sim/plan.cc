@@ -24,7 +24,7 @@ nopaxos::FlowSettings draw_flow_settings(Random& random) {
           .max_backlog = random.one_of({256U, 1U << 18}),
           .backlog_shares = random.one_of({1U, 8U}),
           .urgent_shares = random.one_of({2U, 16U}),
-          .spare_credit = random.one_of({2U, 64U}),
+          .ordinary_shares = random.one_of({2U, 64U}),
           .turn = random.one_of({1U, 8U, 64U}),
           .slow_turn = random.one_of<Duration>({50ms, 150ms}),
           .max_flows = random.one_of<std::size_t>({8, 1 << 19}),

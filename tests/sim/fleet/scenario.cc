@@ -55,12 +55,12 @@ void scale_to_the_fleet(Plan& plan) {
   nopaxos::FlowSettings& flow = settings.flow;
   shrink(flow.max_backlog, scale * threads);
   shrink(flow.window.ordinary, scale * threads);
-  shrink(flow.spare_credit, scale * threads);
-  flow.spare_credit = std::max(flow.spare_credit, 2U);
   std::uint32_t urgent_share = flow.window.urgent / flow.urgent_shares;
   shrink(flow.window.urgent, scale * threads);
-  // There are fewer hosts, and usually each is as busy as a real one and has a real one's share.
-  if (plan.fleet->hosts_to_scale) shrink(urgent_share, scale);
+  // There are fewer hosts, and usually each is as busy as a real one and has a real one's shares.
+  plan.fleet->hosts_to_scale ? shrink(urgent_share, scale)
+                             : shrink(flow.ordinary_shares, scale * threads);
+  flow.ordinary_shares = std::max(flow.ordinary_shares, 2U);
   flow.urgent_shares = std::max(flow.window.urgent / urgent_share, 2U);
   flow.window.urgent = urgent_share * flow.urgent_shares;
 }

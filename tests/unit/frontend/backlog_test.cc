@@ -12,8 +12,8 @@ constexpr std::uint32_t kMaxBacklog = 60'000;
 // With room for one call, only the order of the queues decides who is next.
 constexpr nopaxos::FlowSettings kOneAtATime{
     .window = {1, 1}, .max_backlog = kMaxBacklog, .turn = 4};
-// Credit never runs out before this window does.
-constexpr nopaxos::FlowSettings kFixedWindow{.window = {256, 256}, .spare_credit = 1024};
+// As with more hosts than shares, the window fills before any host has used up its share.
+constexpr nopaxos::FlowSettings kNoShares{.window = {256, 256}, .ordinary_shares = 1};
 
 class Queueing : public Rig {
  protected:
@@ -34,7 +34,7 @@ TEST_F(Queueing, HostsTakeTurnsHoweverManyCallsAndConnectionsEachHas) {
 }
 
 TEST_F(Queueing, TheWindowGrowsAndShrinksWithTheSequencers) {
-  restart(kFixedWindow);
+  restart(kNoShares);
   reply->padding = wire::encode(nopaxos::ReplyExtension{.window_factor = 3});
   run_for(1ms);
   call(ada, 2000, kRenewal);
@@ -90,7 +90,7 @@ TEST_F(Queueing, AHostWithManyConnectionsGetsAtMostHalfOfTheBacklog) {
 }
 
 TEST_F(Queueing, PrincipalsTakeTurnsHoweverManyHostsEachHas) {
-  restart(kFixedWindow);
+  restart(kNoShares);
   for (std::uint8_t i = 10; i < 20; ++i) {
     Client runner{i};
     call(runner, 2000);
@@ -100,10 +100,10 @@ TEST_F(Queueing, PrincipalsTakeTurnsHoweverManyHostsEachHas) {
   EXPECT_THAT(count(serve(4000), scheduler), about(2000));
 }
 
-TEST_F(Queueing, TurnsAreChargedByCost) {
+TEST_F(Queueing, TurnsAndSharesAreChargedByCost) {
   const Bytes list = wire::encode<leases::Request>(leases::List{});
   const std::size_t cost = leases::cost_of(list);
-  for (const nopaxos::FlowSettings& flow : {kFixedWindow, {.window = {128, 128}}}) {
+  for (const nopaxos::FlowSettings& flow : {kNoShares, {.window = {128, 128}}}) {
     restart(flow);
     call(ada, 400, list);
     call(bob, 6000);
@@ -148,26 +148,49 @@ TEST_F(Queueing, TheUrgentWindowHoldsHoweverManyHostsCall) {
   EXPECT_EQ(forwarded().size(), 160);
 }
 
-TEST_F(Queueing, AnotherHostWaitsForOnlyOneTurnOfAFlood) {
-  restart({});
-  call(ada, 10'000, kRenewal);
-  const std::vector flood = forwarded();
-  call(bob, 10, kRenewal);
-  EXPECT_THAT(heard(bob), IsEmpty());
-  for (std::size_t i = 0; i < nopaxos::FlowSettings().turn + 10; ++i) answer(flood.at(i));
+TEST_F(Queueing, AFloodLeavesRoomInTheWindowForOtherHosts) {
+  restart({.window = {100, 100}});
+  call(bob);
+  call(ada, 1000, kRenewal);
+  forwarded();
+  call(bob, 10);
   EXPECT_EQ(count(forwarded(), bob), 10);
 }
 
-TEST_F(Queueing, AHostHasWhatTheOthersLeaveOfTheOrdinaryWindowHoweverManyCall) {
-  restart(kFixedWindow);
-  reply->busy_hosts = 200;  // As proxies of 0.4.0 report.
-  run_for(1ms);
-  for (std::uint8_t i = 10; i < 110; ++i) {
+TEST_F(Queueing, AHostHasTheWholeOrdinaryWindowOnceTheOthersAreAnswered) {
+  restart({.window = {100, 100}});
+  call(bob);
+  serve();
+  call(ada, 1000, kRenewal);
+  EXPECT_EQ(forwarded().size(), 100);
+}
+
+TEST_F(Queueing, AHostsShareHoldsAUsualBatchHoweverManyHostsCall) {
+  restart({});
+  for (std::uint8_t i = 10; i < 210; ++i) {
     Client runner{i};
-    call(runner, 1, kRenewal);
+    call(runner);
   }
   call(ada, 1000, kRenewal);
-  EXPECT_EQ(count(forwarded(), ada), 156);
+  EXPECT_EQ(count(forwarded(), ada), 64);
+}
+
+TEST_F(Queueing, ALargeHostKeepsItsRateWhileCallsAreSlow) {
+  for (const auto& [latency, share] : {std::pair(1ms, 64), {9ms, 230}, {100ms, 512}}) {
+    restart({});
+    for (int round = 0; round < 8; ++round) {
+      call(bob, 200);
+      const std::vector<Forwarded> calls = forwarded();
+      run_for(latency);
+      for (const Forwarded& each : calls) answer(each);
+    }
+    for (std::uint8_t i = 10; i < 210; ++i) {
+      Client runner{i};
+      call(runner);
+    }
+    call(ada, 1000, kRenewal);
+    EXPECT_NEAR(count(forwarded(), ada), share, share / 16.0);
+  }
 }
 
 TEST_F(Queueing, AHostThatIsAloneStillLeavesMostOfTheUrgentWindow) {
@@ -208,7 +231,7 @@ TEST_F(Queueing, NoCopyJoinsACallThatStillWaits) {
 
 TEST_F(Queueing, TheOperatorWaitsOneTurnThoughItsHostFloods) {
   call(ada, kMaxBacklog, kRenewal);
-  serve(kOneAtATime.turn + 1);  // The frontend's own list of the principals takes a turn too.
+  serve(1);
   Client admin{3, leases::kOperator};
   admin.host = ada.host;
   call(admin);

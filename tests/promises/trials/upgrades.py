@@ -213,11 +213,10 @@ class Upgrade:
         if self.kills:
             self.cut_power_half_way()
         self.finalize()
-        with self.stage("every replica replays its log across the finalizing"):
-            for replica in self.servers.replicas:
-                self.restart(replica, NEW)
-        self.raise_limit()
-        self.resize()
+        if not self.kills:
+            with self.stage("every replica replays its log across the finalizing"):
+                for replica in self.servers.replicas:
+                    self.restart(replica, NEW)
         fleet.stop()
         self.expect_equal_fingerprints()
 
@@ -245,4 +244,7 @@ def upgrade_in_a_power_cut(trial):
     cut_power("a power cut, during which the new release is installed")
     upgrade.finalize()
     cut_power("a power cut after finalize")
+    upgrade.kills = servers.layout == "lifted"  # So these changes are tried both with kills and without.
+    upgrade.raise_limit()
+    upgrade.resize()
     upgrade.expect_equal_fingerprints()

@@ -1,7 +1,7 @@
 # Journal
 
 One file for each key decision: the problem, the options, the numbers, and what went wrong on the way.
-Each tells how things stood when it was written; [docs/](../docs/architecture.md) tells how they are.
+Each tells how things stood when it was written; [docs/](../docs/internals/architecture.md) tells how they are.
 Many figures are from a busy machine, and many options were only reasoned about. The files say which.
 [alternatives](alternatives.md) lists the commits that hold the designs that lost. [bugs/](bugs/README.md) has a record of each bug.
 
@@ -187,3 +187,4 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [bench-checker](bench-checker.md): checking millions of answers without a search.
 - [lost-leases-in-the-bench](lost-leases-in-the-bench.md): seeing a lost lease with no witness, when a lapse fails a run, and two false alarms under flow control.
 - [costs-since-3615f92](costs-since-3615f92.md): `peak-loss` and `region` before and after the fixes of release 0.4.0.
+- [counterexamples](counterexamples.md): thirteen executions that broke a draft or a published protocol, and the story that keeps each.

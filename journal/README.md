@@ -87,6 +87,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [frontends-on-separate-machines](frontends-on-separate-machines.md): the targets on virtual machines, met and missed, and the rival designs there.
 - [separate-machines](separate-machines.md): slow tunnels, deputies that share the clients, and what limits one group.
 - [a-million-on-separate-machines](a-million-on-separate-machines.md): the second target on virtual machines in three zones, with a lost zone, a power cut and an upgrade.
+- [lanes](lanes.md): a design for execution on several cores, which is not built.
 
 ## Rival designs, built and measured
 

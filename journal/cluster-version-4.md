@@ -21,7 +21,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 On separate machines the sequencer's link was the limit. It carried 520 bytes for each operation of `region`: five copies of each stamp, the results,
 and the proxies' calls and answers. A slot held 25 requests, and every loop pays for each slot. The aim was 220 bytes, and a third off each loop.
 
-**The aim of 220 bytes is missed.** The link now carries 364, and the last section says where the rest is.
+**The aim of 220 bytes is missed.** The link now carries 364, and [its table](#what-the-link-carries) says where the rest is. **The loops have not been timed.**
 
 ## The traffic
 
@@ -147,3 +147,18 @@ What is left, estimated from those figures for `region`:
 | Three copies of a stamp, of which two are passed on | 220 |
 
 So no encoding reaches 220 with five copies: the stamps alone take nearly that. The first step also moves no work off the sequencer, which must still sort reads from writes.
+
+## What is not known
+
+- **The loops' time.** `region` has 30% fewer slots, and `region-churn` 15%, so a third off each loop is unlikely from that alone.
+- **Whether dropping the journal's LZ4 pays.** It rests on a prototype's profile, in which LZ4 was 21% of a loop. Real values may compress better than the bench's, which are random letters.
+
+## Stories that pass by luck
+
+Any new message changes the simulator's draws. Three stories then failed at their fixed seed, so each was run with other seeds at both versions.
+
+| story | fails at version 3 | at 4 | |
+|---|---|---|---|
+| `ReadInAGroupOfThree.IsNotRunOnADeposedLeadersSpeculativeState` | 5 of 10 | 4 of 10 | Its read could go to the other follower. Now it cannot, and 16 seeds pass at each version. |
+| `OverloadedFrontend.KeepsHoldersSafeAndLeaseTimeRunningAndRecovers` | 4 of 12 | 3 of 12 | Not changed. It bounds the p99 of 1,000 calls, with 1% loss each way. |
+| `UrgentFlood.OfSeveralHostsBesideOrdinaryCallsStaysWithinTheirPrincipalsRate` | 1 of 10 | 2 of 10 | Not changed. It ran 1,102 calls a second, where 1,100 are allowed. |

@@ -25,6 +25,12 @@ needed another minute for 1.7 million calls. So the changes of limits and member
 a power cut, which were short. The cost is that CI no longer resizes a group under the fleet of schedulers;
 `schedulers_upgraded` does, in `make promises`.
 
+That was not enough. At a load of 170 to 240 both rolls were stopped at 300 s, twice, with no stall and no broken check:
+every step took over twice as long. The limit stays, and the trials now repeat less. The operator's commands run on the
+mixed cluster in one roll, not in three. With kills, the power cut is part of the last roll, and not a fourth stage.
+Only that trial has the fleet, so the bound of two seconds on a restart is checked under the usual clients alone. The two
+then took 143 s side by side, at a load of 40 to 80.
+
 A cluster of 0.2.0 cannot be lifted under load in a trial, since no client is served both before and after.
 `tests/golden` opens its stored disks, and `lift_beside_old_servers.py` lifts a running one.
 

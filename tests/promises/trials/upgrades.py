@@ -96,7 +96,7 @@ class Upgrade:
             self.succeeds("wait-healthy")
         time.sleep(max(0, self.trial.settled_at - time.monotonic()))
 
-    def roll(self, program):
+    def roll(self, program, operates=True):
         order = self.servers.rolling_order(self.dice)
         unlucky = self.dice.choice(order)
         print("rolling", *map(label, order), "with a loss at", label(unlucky) if self.kills else "none", flush=True)
@@ -110,7 +110,7 @@ class Upgrade:
             with self.losing_a_server(sparing=server) if server == unlucky else contextlib.nullcontext():
                 self.trial.expect("upgradeGoesThrough", self.servers.restart(server, program), f"{label(server)} does not run {program}")
             self.succeeds("wait-healthy", program=(self.old, NEW)[done % 2])
-            if server == [each for each in order if each[0] == "replica"][2]:
+            if operates and server == [each for each in order if each[0] == "replica"][2]:
                 self.operate_mixed_cluster()
 
     def operate_mixed_cluster(self):
@@ -120,23 +120,23 @@ class Upgrade:
                 self.succeeds(*words, program=program)
             self.succeeds("check-backup", backup, program=NEW if program == self.old else self.old)
 
-    def forward_back_and_forward(self):
-        for name, program in (("forward", NEW), ("back", self.old), ("forward again", NEW)):
-            with self.stage(f"every server is rolled {name}"):
-                self.roll(program)
+    def forward_and_back(self):
+        with self.stage("every server is rolled forward"):
+            self.roll(NEW)
+        with self.stage("every server is rolled back"):
+            self.roll(self.old, operates=False)
 
-    def cut_power_half_way(self) -> None:
+    def forward_through_a_power_cut(self) -> None:
         """Replicas of both releases then elect a leader, each from a disk that the other release wrote last."""
         def reinstall():
-            self.servers.installed |= dict.fromkeys(new, NEW) | dict.fromkeys(old, self.old)
-        replicas = self.dice.sample(self.servers.replicas, len(self.servers.replicas))
-        old, new = replicas[:(count := self.dice.choice((2, 3)))], replicas[count:]
-        with self.stage("some replicas go back"):
-            for replica in new:
-                self.restart(replica, self.old)
-        self.cut_power("a power cut, after which each replica runs the other release", reinstall)
-        with self.stage("those replicas go forward again"):
-            for replica in old:
+            self.servers.installed = dict.fromkeys(self.servers.servers, NEW) | dict.fromkeys(first, self.old)
+        first = self.dice.sample(self.servers.replicas, self.dice.choice((2, 3)))
+        with self.stage("some replicas go forward again"):
+            for replica in first:
+                self.restart(replica, NEW)
+        self.cut_power("a power cut, after which each server runs the other release", reinstall)
+        with self.stage("the last replicas go forward"):
+            for replica in first:
                 self.restart(replica, NEW)
 
     def restart(self, server, program):
@@ -205,28 +205,29 @@ class Upgrade:
                 self.remove_replica(self.dice.choice(self.servers.replicas))
         self.succeeds("get", "anything", "--config", self.first_config, program=self.old)
 
-    def all_the_way(self):
-        """Replicas of both releases execute gangs, preemptions, adoptions and keyed calls, which come through a gateway of each."""
-        recorders = [AUDIT, *(source_of(release) / "build" / AUDIT.name for release in OLD_CLIENTS)]
-        fleet = Fleet(self.trial, Gateways(self.trial, (self.old, NEW)), recorders)
-        self.forward_back_and_forward()
-        if self.kills:
-            self.cut_power_half_way()
-        self.finalize()
-        if not self.kills:
-            with self.stage("every replica replays its log across the finalizing"):
-                for replica in self.servers.replicas:
-                    self.restart(replica, NEW)
-        fleet.stop()
-        self.expect_equal_fingerprints()
-
 
 def rolling_upgrade(trial):
-    Upgrade(trial).all_the_way()
+    upgrade = Upgrade(trial)
+    upgrade.forward_and_back()
+    with upgrade.stage("every server is rolled forward again"):
+        upgrade.roll(NEW, operates=False)
+    upgrade.finalize()
+    upgrade.expect_equal_fingerprints()
 
 
 def upgrade_with_kills(trial):
-    Upgrade(trial, kills=True).all_the_way()
+    """Replicas of both releases execute gangs, preemptions, adoptions and keyed calls, which come through a gateway of each."""
+    upgrade = Upgrade(trial, kills=True)
+    recorders = [AUDIT, *(source_of(release) / "build" / AUDIT.name for release in OLD_CLIENTS)]
+    fleet = Fleet(trial, Gateways(trial, (upgrade.old, NEW)), recorders)
+    upgrade.forward_and_back()
+    upgrade.forward_through_a_power_cut()
+    upgrade.finalize()
+    with upgrade.stage("every replica replays its log across the finalizing"):
+        for replica in trial.servers.replicas:
+            upgrade.restart(replica, NEW)
+    fleet.stop()
+    upgrade.expect_equal_fingerprints()
 
 
 def upgrade_in_a_power_cut(trial):

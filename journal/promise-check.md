@@ -424,3 +424,57 @@ From a fresh clone, `make up` served the main job. `peak-loss` and `crashes-in-f
 
 Of 23 plans, with 2.8 million calls, 22 held. No write was lost, and no lease had two believers. In the other, a change in the trail was dated 26 ms early just after a power cut, where the checker allows 25.
 That run was not kept, so its cause is inferred: [a session's first batches had no date](bugs/changes-had-an-older-batchs-date.md), and a script showed the same error after failovers.
+
+## At be2d451c and ada24bf2
+
+By a tester who wrote none of the code, but for the one fix below. The recorder and checker are the independent ones that were written for 3615f92, unchanged: about 70 C++ clients, whose calls must fit the one order that the watchers saw.
+One fault is new. `rot` stops all replicas, changes 1 to 4,096 bytes in up to four places on a majority of the disks, sometimes empties or rolls back another, and often strikes again during the repair.
+The machine's load was 25 to 310, so the times are only observations.
+
+**All 21 plans held, with 3.0 million calls and 236 repairs: no lost write, wrong answer, second believer, lower token or lost lease.** Late handovers do not fail a plan. The last column has the latest, beyond the outages.
+
+| code | faults | layout | seed | rounds | calls | handover, ms |
+|---|---|---|---|---|---|---|
+| be2d451c | one at a time | 1% loss | 101 | 17 | 143,418 | 49 |
+| | several at once, power cuts, old and empty disks | 3 proxies | 102 | 17 | 117,205 | 810 |
+| | changes of members | 3 proxies, 1% loss | 103 | 15 | 135,895 | 166 |
+| | several at once | 7 replicas, 1% loss | 104 | 16 | 108,750 | 195 |
+| | sequencer kills and power cuts, in bursts of 20,400 | | 105 | 15 | 375,059 | 1,124 |
+| | `rot` | | 201 | 10 | 125,713 | 451 |
+| | `rot` and kills | undamaged replicas on 0.4.0, frequent snapshots, 1% loss | 202 | 14 | 169,905 | 582 |
+| | `rot` after a change of members | 2 proxies | 203 | 7 | 116,997 | 1,594 |
+| | the same, to keep its logs | | 203 | 9 | 166,363 | 1,266 |
+| | `rot`, with and without a change of members | undamaged replicas on 0.4.0 | 205 | 11 | 145,409 | 899 |
+| | `rot` and one forgetful disk | 3 replicas | 211 | 12 | 136,626 | 815 |
+| | the same | | 212 | 16 | 144,221 | 434 |
+| | the same | | 213 | 17 | 154,242 | 892 |
+| ada24bf2 | one at a time | 3 proxies, 1% loss | 301 | 10 | 62,715 | 22 |
+| | several at once | 3 proxies | 302 | 8 | 55,947 | 764 |
+| | changes of members | 3 proxies, 1% loss | 303 | 13 | 66,510 | 0 |
+| | as 105, and dead proxies | 2 proxies | 304 | 13 | 333,167 | 4,259 |
+| | one at a time | | 305 | 15 | 127,317 | 80 |
+| | several at once | 7 replicas, 1% loss | 306 | 14 | 88,349 | 477 |
+| | as 202 | | 307 | 12 | 118,535 | 623 |
+| | as 203 | | 308 | 7 | 128,172 | 1,646 |
+
+At fdec2da1, twelve trials of `tests/promises/run` ran once, with seed 50217, and all were kept, with 0.8 million calls: `mixtures`, `schedulers_in_faults`, `power_cuts`, `trusted_disks`, `second_init`, `accepted_loss`,
+`earlier_disk`, `lost_revocation`, `three_disks_forget`, `repeated_losses`, `restored_backup` and `deposed_workers`, each in one layout.
+
+**What failed.**
+
+- **`accept-loss` dropped a cordon and revived a key** that a damaged disk had beyond its hole, and **a repaired replica exited after a rotation.** Single tries found these, and [both are fixed](bugs/a-loss-stopped-at-the-hole.md).
+- **Three rounds of `rot` were not repaired,** and the group waited until the script put the bytes back. No write was lost. With seed 211, the cause was [the large frames of an earlier repair](repairing-holes.md#what-stays-lost), which is now a known issue.
+  The two with seed 203 showed gaps as wide, but their logs were not kept, and the repeat did not show them. So their cause is inferred.
+- **In 15 plans some handover was over 250 ms late** (P8a), and in two more over 100 ms. Those 15 all had several servers down at once. That fits the known issues, but none was traced.
+
+**Single tries that held.**
+
+- Sixteen lifts from 0.2.0 and 0.3.0, drawn at random: a laggard, an old copy, an empty or absent replica, up to four damaged disks, and up to three crashes or power cuts. Every lease was kept, and no released one came back.
+- Sixteen accepted losses from a disk with a random bad byte, after the fix. One of those groups served again by itself. All 40 cordons and the revocation were kept each time.
+- A second set of disks granted nothing and refused the first key, through four early power cuts, `confirm-principal`, `set-limit`, a repair, a return to 0.4.0 and an accepted loss.
+- With a stalled loop, no pool of processes or threads began a job after an adoption, or after another task's release or transfer. After the block's own release they do, as documented.
+
+**A suspicion, confirmed but left.** A C++ lease whose `then()` waits behind a stuck callback was still renewed after four TTLs, though no code had it. It is safe, and it follows from "a slow callback delays no renewal" (D13).
+Python limits such renewals to one TTL, and C++ could too, if D13 allowed it. Go's calls return their leases directly, so it has no such queue; that is from reading.
+
+No plan had clients in Go, Python or Java, or dropped unsynced writes. The trials had Go and Python. No repair had a large state.

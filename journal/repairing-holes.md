@@ -39,6 +39,8 @@ The trust is what the marker would have given without the damage. A stop at any 
 - A hole after which no frame has an entry, unless a peer's snapshot reaches the log's end.
 - A hole that a peer's snapshot has overtaken, if the damage has also hidden the log's birth: its first session, or every snapshot's header.
 - A damaged header whose file no link can place. That is the first segment after an earlier incident (`Repair.MendsTheHeaderOfTheFirstSegment…` is expected to fail), or a file whose first frame is gone too. With a marker that names a readable write, such a file only makes the disk unproven.
+- Later damage to logs that a repair has written back, if it hits the same stretch on every disk that has it. One checksum covers a frame, and that write is one frame for each segment, so a bad byte costs up to 8 MiB of entries.
+  An independent test met this under load, where one byte hid 23,000 slots (`repairs.py twice` is expected to fail). Smaller frames would each take a sync, on the replica's loop. To share one sync, a torn write must first be told from damage.
 - Damage that 0.4.0 has judged without setting a file aside, since it noted no incident.
 - `Standstill.TwoLaggardsCatchUp…` is unchanged: the only copy is in the leader's memory.
 

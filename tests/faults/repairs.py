@@ -22,11 +22,11 @@ def places_of(machine: Machine, text: str) -> list[tuple[Path, int]]:
 
 
 def damage(machine: Machine, text: str) -> None:
-    """Changes one byte of the entry that has this text."""
-    file, at = need(places_of(machine, text), f"the journal lacks {text}")[0]
-    with file.open("r+b") as journal:
-        journal.seek(at)
-        journal.write(b"#")
+    """Changes one byte of the entry that has this text, in each file that has it."""
+    for file, at in need(places_of(machine, text), f"the journal lacks {text}"):
+        with file.open("r+b") as journal:
+            journal.seek(at)
+            journal.write(b"#")
 
 
 def acquire_some(site: Site, count: int) -> dict[str, int]:
@@ -51,9 +51,9 @@ def start(machines: list[Machine]) -> None:
         machine.start()
 
 
-def judge_leases(site: Site, tokens: dict[str, int]) -> None:
+def judge_leases(site: Site, tokens: dict[str, int], seconds: float = 40) -> None:
     site.desk.program = BINARY
-    if site.desk.cli("wait-healthy", seconds=40).returncode != 0:
+    if site.desk.cli("wait-healthy", seconds=seconds).returncode != 0:
         verdict(False, f"the cluster did not come back: {site.desk.cli('status').stdout}")
     lost = [name for name, token in tokens.items() if site.desk.persist("validate", name, token).returncode != 0]
     verdict(not lost, f"of {len(tokens)} leases, these are lost: {lost}")
@@ -134,4 +134,18 @@ def rotation() -> None:
     judge_leases(site, tokens)
 
 
-{"lift": lift, "loss": lambda: loss(False), "loss-beside-an-older-disk": lambda: loss(True), "rotation": rotation}[sys.argv[1]]()
+def twice() -> None:
+    """Disks that have been repaired are damaged again, each in another entry."""
+    site = Site()
+    tokens = acquire_some(site, 6)
+    for first in (0, 3):
+        need(site.desk.cli("wait-healthy", seconds=40).returncode == 0, "the cluster is not healthy")
+        cut_power(site)
+        for machine in site.replicas:
+            damage(machine, f"entry-number-{first + machine.index}")
+        start(site.servers())
+    judge_leases(site, tokens, seconds=10)
+
+
+{"lift": lift, "loss": lambda: loss(False), "loss-beside-an-older-disk": lambda: loss(True), "rotation": rotation,
+ "twice": twice}[sys.argv[1]]()

@@ -88,6 +88,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [separate-machines](separate-machines.md): slow tunnels, deputies that share the clients, and what limits one group.
 - [a-million-on-separate-machines](a-million-on-separate-machines.md): the second target on virtual machines in three zones, with a lost zone, a power cut and an upgrade.
 - [lanes](lanes.md): a design for execution on several cores, which is not built.
+- [cheaper-requests](cheaper-requests.md): what a fleet's mix costs the execution thread; refusals on the short path, and seats that are fetched for a whole batch.
 
 ## Rival designs, built and measured
 
@@ -98,6 +99,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [vote-before-sync](vote-before-sync.md): what waiting for the disk costs.
 - [io-uring-and-offload](io-uring-and-offload.md): the doors' system calls.
 - [doors-linger-multicast](doors-linger-multicast.md): threads, batching and copies.
+- [one-credit-window](one-credit-window.md): one credit window in the frontends, which floods and jitter harmed more than the cap on a host.
 
 ## Failures and maintenance
 
@@ -189,3 +191,4 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [lost-leases-in-the-bench](lost-leases-in-the-bench.md): seeing a lost lease with no witness, when a lapse fails a run, and two false alarms under flow control.
 - [costs-since-3615f92](costs-since-3615f92.md): `peak-loss` and `region` before and after the fixes of release 0.4.0.
 - [counterexamples](counterexamples.md): thirteen executions that broke a draft or a published protocol, and the story that keeps each.
+- [testing-one-release-back](testing-one-release-back.md): which earlier releases the tests run, and what became of the tests beside 0.2.0 and 0.3.0.

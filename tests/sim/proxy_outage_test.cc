@@ -302,6 +302,40 @@ TEST(ProxyOutage, AWaiterWhoseProxyDiesJustBeforeItsTurnHoldsInTime) {
   KNOWN_ISSUE(in_time);
 }
 
+// Whether a waiter holds within 100 ms of a dead holder's deadline, if `fault` hits the link from
+// the waiter's proxy to the sequencers 100 ms before it. The other proxies are sound.
+bool waiter_holds_in_time(const std::function<void(Cluster&, const Filter& link)>& fault) {
+  Cluster cluster({.proxies = 3});
+  cluster.run_for(1s);
+  ClientHost& bob = cluster.add_client();
+  cluster.await(bob.read(leases::Get{"orphan"}));
+  EXPECT_TRUE(cluster.await(cluster.add_client().acquire("orphan", {.ttl = 3s}))->granted());
+  const CallPtr bobs = bob.acquire("orphan", {.wait = 1h});
+  cluster.run_for(3s - 100ms);
+  EXPECT_EQ(bob.frontend().kind, Address::Kind::kProxy);
+  fault(cluster, from(cluster.proxies()[bob.frontend().index]) && !with_clients());
+  cluster.run_for(200ms);
+  const bool in_time = bobs->granted();
+  EXPECT_TRUE(cluster.await(bobs)->granted());
+  return in_time;
+}
+
+// The proxy still answers its clients with deferrals, so they have no reason to leave it.
+TEST(ProxyOutage, AWaiterWhoseProxySlowsJustBeforeItsTurnHoldsInTime) {
+  const auto delay_by = [](Duration delay) {
+    return
+        [=](Cluster& cluster, const Filter& link) { cluster.world().network.delay(link, delay); };
+  };
+  ASSERT_TRUE(waiter_holds_in_time(delay_by(20ms)));
+  KNOWN_ISSUE(waiter_holds_in_time(delay_by(200ms)));
+}
+
+TEST(ProxyOutage, AWaiterWhoseProxyIsCutOffJustBeforeItsTurnHoldsInTime) {
+  ASSERT_TRUE(waiter_holds_in_time([](Cluster&, const Filter&) {}));
+  KNOWN_ISSUE(
+      waiter_holds_in_time([](Cluster& cluster, const Filter& link) { cluster.trap(link); }));
+}
+
 // So it is when a zone is lost.
 TEST(ProxyOutage, AHolderThatDiesWithItsProxyDelaysNoHandover) {
   Cluster cluster({.proxies = 3});

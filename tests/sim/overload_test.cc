@@ -131,11 +131,14 @@ TEST(Overload, ANewClientIsServedInTimeBehindASlowDiskAndTheSmallestWindow) {
 }
 
 #ifndef __SANITIZE_ADDRESS__  // They would take minutes.
+Plan drawn_fleet(std::uint64_t seed, std::string_view scenario) {
+  return draw_fleet_plan(seed, *std::ranges::find(scenarios(), scenario, &Scenario::name));
+}
+
 // Whether a drawn fleet misses that bound, in any run. One in six does, or more.
-bool misses(std::uint64_t fleet, std::string_view scenario, std::string_view bound) {
-  const auto& found = *std::ranges::find(scenarios(), scenario, &Scenario::name);
-  for (std::uint64_t run = 0; run < 100; ++run) {
-    Plan plan = draw_fleet_plan(fleet, found);
+bool misses(const Plan& drawn, std::string_view bound, std::uint64_t runs = 100) {
+  for (std::uint64_t run = 0; run < runs; ++run) {
+    Plan plan = drawn;
     plan.seed += run;
     Cluster cluster(logging_reads(plan));
     const auto is_it = [&](const std::string& miss) { return miss.starts_with(bound); };
@@ -145,11 +148,18 @@ bool misses(std::uint64_t fleet, std::string_view scenario, std::string_view bou
 }
 
 TEST(Overload, AFleetSendsLittleMoreInAnOutageThoughItsFrontendsWereBusy) {
-  KNOWN_ISSUE(!misses(81400001728, "outage-5s", "the fleet sends little more"));
+  constexpr std::string_view kBound = "the fleet sends little more";
+  Plan plan = drawn_fleet(81400001728, "outage-5s");
+  plan.fleet->frontend_utilization = 0.6;
+  ASSERT_FALSE(misses(plan, kBound, 2));
+  // The busier the frontends are, the more the fleet sends. At the 80% that this seed draws, it
+  // stays just within the bound.
+  plan.fleet->frontend_utilization = 0.95;
+  KNOWN_ISSUE(!misses(plan, kBound));
 }
 
 TEST(Overload, AFleetStaysNormalThroughoutAFlood) {
-  KNOWN_ISSUE(!misses(81400150176, "flood-of-calls", "the fleet is normal again"));
+  KNOWN_ISSUE(!misses(drawn_fleet(81400150176, "flood-of-calls"), "the fleet is normal again"));
 }
 
 // Half a second of the first proxy's calls reach the second at once.

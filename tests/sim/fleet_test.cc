@@ -34,7 +34,6 @@ const std::map<std::string_view, std::string_view> kLateHandovers{
     {"lost-site", kBacklog},
     {"starved-leader", kBacklog},
     {"starved-replicas", kBacklog},
-    {"burst-3", kBacklog},
     {"burst-6", kBacklog},
     {"burst-3-thin", kBacklog},
     {"burst-6-thin", kBacklog},

@@ -16,7 +16,6 @@ constexpr Duration kFreshFor = 100ms;
 // So a backlog leaves about one and a half times as fast as it came. The whole fleet hears at once
 // that a crowd has gone, and at any faster pace it would make another.
 constexpr Duration kStepInterval = 200ms;
-constexpr int kStepsOfAFullBacklog = 16;
 
 }  // namespace
 

@@ -37,6 +37,14 @@ inline constexpr std::array<std::string_view, 14> kEndingNames{
 
 [[nodiscard]] constexpr bool completes(Ending ending) { return ending <= Ending::kRead; }
 
+// What kind of client an operation was offered to.
+enum class Carrier : std::uint8_t {
+  kLibrary,  // In a population that has no rows.
+  kWitness,  // The library too, beside rows: it shows whether they fare as it does.
+  kRow,
+  kLast = kRow,
+};
+
 // One operation of the offered load. It may take several requests, or never get to send one.
 struct Offer {
   Instant due;
@@ -47,6 +55,7 @@ struct Offer {
   // Only for a renewal that was due when it began: how long its holder waited for a reply, which
   // may be a failure. Duration::max() if there was none.
   std::optional<Duration> urgent_wait;
+  Carrier carrier = Carrier::kLibrary;
 };
 
 }  // namespace tidelock::bench

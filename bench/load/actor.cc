@@ -5,9 +5,6 @@
 namespace tidelock::bench {
 namespace {
 
-constexpr Duration kPause =
-    100ms;  // Before a failed renewal or a postponed release is tried again.
-
 // make_shared() puts the counts of its owners just before it.
 Footprint footprint_with_counts(const client::Holding& holding) {
   constexpr std::size_t kCounts = 16;
@@ -22,7 +19,7 @@ Actor::Actor(Endpoint& endpoint, const Script& script)
 OpenOffers::Stub Actor::begin(Instant due, Instant now) {
   present_trail.keep_first(0);
   present_trail.add(footprint(*this));
-  return script_.around.offers.open(due, now);
+  return script_.around.offers.open(due, now, script_.carrier);
 }
 
 void Actor::perform(Verb verb, Instant due, Instant now) {
@@ -121,7 +118,7 @@ void Actor::retry(Held& held, Instant now) {
         still->last_renewal = {};
         renew(begin(at, at), *still, at);
       });
-  held.retry_timer->set(now + kPause);
+  held.retry_timer->set(now + kRetryPause);
 }
 
 void Actor::release(Stub offer, Held& held, Instant now) {
@@ -134,8 +131,8 @@ void Actor::release(Stub offer, Held& held, Instant now) {
 client::ReplyHandler Actor::offer_auto_renewal(const client::Holding& holding, Instant due,
                                                Instant now) {
   if (!endpoint_.recorder().expect_automatic_renewal(holding.belief().token, due, now)) return {};
-  const Stub offer =
-      script_.around.offers.open(std::max(std::min(due, now), script_.awake_since), now);
+  const Stub offer = script_.around.offers.open(std::max(std::min(due, now), script_.awake_since),
+                                                now, script_.carrier);
   script_.around.offers.mark_urgent(offer);
   return completes(offer);
 }
@@ -173,7 +170,7 @@ void Actor::keep(std::shared_ptr<client::Holding> holding, Instant now) {
       endpoint_.connection().schedule(), [this, token, planned](Instant at) {
         Held& ending = *std::ranges::find(held_, token, &Held::token);
         if (script_.population.auto_renew && ending.lapsed(at)) {
-          return ending.release_timer->set(at + kPause);
+          return ending.release_timer->set(at + kRetryPause);
         }
         release(begin(std::max(planned, script_.awake_since), at), ending, at);
       });

@@ -10,12 +10,15 @@
 
 namespace tidelock::bench {
 
+inline constexpr Duration kRetryPause = 100ms;  // After a failed renewal or a postponed release.
+
 // What a member of a population is told, and shares with the others on its socket.
 struct Script {
   Surroundings& around;
   const Population& population;
   const Draws& draws;
-  Instant awake_since;  // What fell due while it was paused is due from here.
+  Instant awake_since;                  // What fell due while it was paused is due from here.
+  Carrier carrier = Carrier::kLibrary;  // Of its actors.
 };
 
 // One member of a population: a client of the library, and the leases that it holds.

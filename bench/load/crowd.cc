@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "bench/load/sizing.h"
 #include "net/clock.h"
 
 namespace tidelock::bench {
@@ -16,22 +17,32 @@ constexpr std::size_t kBuriedInATurn = 4;
 
 }  // namespace
 
-Household::Household(const Script& script, std::uint32_t index, std::uint32_t members)
-    : index(index), script(script), endpoint(script.around, script.population), actors(members) {
+Household::Household(const Script& script, std::uint32_t index, std::uint32_t members,
+                     RowStore& store)
+    : index(index),
+      script(script),
+      endpoint(script.around, script.population),
+      actors(members - count_rows(script.around.plan.workload, script.population, members)) {
+  if (const std::size_t rows = members - actors.size(); rows > 0) {
+    roster = std::make_unique<Roster>(endpoint, this->script, store, index, rows);
+    this->script.carrier = Carrier::kWitness;
+    endpoint.recorder().stop_looking_ahead();
+  }
   populate();
 }
 
 void Household::populate() {
   for (std::optional<Actor>& actor : actors) actor.emplace(endpoint, script);
-  if (actors.size() == 1) return;
+  if (roster) roster->join_connection();
+  if (is_lone()) return;
   endpoint.socket().enlarge_buffers();
   endpoint.socket().accept_trains();
 }
 
-Crowd::Crowd() : alarms_(net::now(), kExpectedAlarms) {}
+Crowd::Crowd() : store_(net::now()), alarms_(net::now(), kExpectedAlarms) {}
 
 Household& Crowd::add(const Script& script, std::uint32_t members) {
-  Household& household = households_.emplace_back(script, households_.size(), members);
+  Household& household = households_.emplace_back(script, households_.size(), members, store_);
   poller_.watch(household.endpoint.socket().fd(), household.index);
   return household;
 }
@@ -54,7 +65,9 @@ void Crowd::bury(Household& household, std::size_t actors) {
     std::optional<Actor>& actor = household.actors[household.buried];
     actor->file_leases();
     actor.reset();
-    if (++household.buried < household.actors.size()) continue;
+    ++household.buried;
+    if (household.roster) household.roster->bury(household.buried, household.actors.size());
+    if (household.buried < household.actors.size()) continue;
     household.watched = false;
     household.endpoint.close();
   }
@@ -62,7 +75,7 @@ void Crowd::bury(Household& household, std::size_t actors) {
 
 // Members that share a socket send together, at the end of this turn.
 void Crowd::attend(Household& household) {
-  if (household.actors.size() == 1) return advance(household);
+  if (household.is_lone()) return advance(household);
   if (!std::exchange(household.stirred, true)) stirred_.push_back(&household);
 }
 
@@ -83,6 +96,7 @@ void Crowd::silence(Household& household, bool kill, Instant now) {
   ++household.silences;
   if (kill && !std::exchange(household.killed, true)) dying_.push_back(&household);
   household.endpoint.recorder().interrupt();
+  if (household.roster) household.roster->interrupt(kill, now);
   Lapses& lapses = household.endpoint.recorder().lapses();
   kill ? lapses.unwatch_all(now) : lapses.pause(now);
 }
@@ -92,6 +106,7 @@ void Crowd::wake(Household& household, Instant when) {
   household.script.awake_since = when;
   household.endpoint.recorder().lapses().resume(when);
   if (household.killed) return;
+  if (household.roster) household.roster->resume(when);
   household.next_work = when;
   household.alarm = kNever;
   set_alarm(household, when);
@@ -117,8 +132,33 @@ void Crowd::on_readable(Household& household) {
   }
   revive(household);
   // The poller will report a socket again if more is waiting.
-  household.endpoint.receive(household.actors.size() == 1 ? inbox_of_one_ : inbox_);
+  household.endpoint.receive(household.is_lone() ? inbox_of_one_ : inbox_);
   attend(household);
+}
+
+// A few at a time, in passes: each fetches what the pass before has given the address of.
+void Crowd::ring_rows() {
+  constexpr std::size_t kAtATime = 12;
+  for (std::span rest(ringing_rows_); !rest.empty();) {
+    const std::span some = rest.first(std::min(rest.size(), kAtATime));
+    rest = rest.subspan(some.size());
+    for (const auto& [when, sleeper] : some) Sleeper::prefetch(sleeper);
+    for (const auto& [when, sleeper] : some) sleeper->prefetch_kin();
+    const Instant now = net::now();
+    for (const auto& [when, sleeper] : some) {
+      if (!sleeper->wake_up(when)) continue;
+      Roster& roster = *sleeper->client->roster;
+      Household& household = households_[roster.household()];
+      if (household.killed) continue;
+      if (household.silent()) {
+        roster.oversleep(*sleeper);
+      } else {
+        roster.on_alarm(*sleeper, now);
+        attend(household);
+      }
+    }
+  }
+  ringing_rows_.clear();
 }
 
 void Crowd::advance_stirred() {
@@ -151,7 +191,7 @@ void Crowd::turn(Instant limit) {
   }
   const Instant began = net::now();
   limit = std::min(limit, dying_.empty() ? began + kLongestWait : began);
-  const Instant until = std::min(limit, alarms_.quiet_until(limit));
+  const Instant until = std::min(store_.calendar.quiet_until(limit), alarms_.quiet_until(limit));
   const std::span<const net::Ready> ready = wait(began, until);
   const Instant polled = net::now();
   if (ready.size() < net::Poller::kMaxReady) all_read_at_ = polled;
@@ -166,6 +206,8 @@ void Crowd::turn(Instant limit) {
   }
   for (const Alarm& alarm : ringing_) on_alarm(alarm, polled);
   ringing_.clear();
+  store_.calendar.take_due(polled, ringing_rows_);
+  ring_rows();
 }
 
 }  // namespace tidelock::bench

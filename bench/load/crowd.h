@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bench/load/actor.h"
+#include "bench/load/roster.h"
 #include "bench/load/timing_wheel.h"
 #include "net/poller.h"
 
@@ -14,9 +15,10 @@ namespace tidelock::bench {
 
 // The members of a population that share one socket. They live, die and sleep together.
 struct Household {
-  Household(const Script& script, std::uint32_t index, std::uint32_t members);
+  Household(const Script& script, std::uint32_t index, std::uint32_t members, RowStore& store);
 
   void populate();
+  [[nodiscard]] bool is_lone() const { return actors.size() == 1 && !roster; }
   [[nodiscard]] bool silent() const { return silences > 0; }
 
   Instant next_work = kNever;  // What the connection last asked for.
@@ -30,6 +32,7 @@ struct Household {
   Script script;
   Endpoint endpoint;
   absl::FixedArray<std::optional<Actor>, 1> actors;
+  std::unique_ptr<Roster> roster;  // The other members, if there are any.
 };
 
 // The event loop of a worker: it gives each household its datagrams and its timers.
@@ -67,9 +70,12 @@ class Crowd {
   void set_alarm(Household& household, Instant now);
   void on_alarm(const Alarm& alarm, Instant now);
   void on_readable(Household& household);
+  void ring_rows();
   void advance_stirred();
   void bury(Household& household, std::size_t actors);
 
+  RowStore store_;
+  std::vector<Calendar<Sleeper*>::Entry> ringing_rows_;
   std::deque<Household> households_;
   std::vector<Household*> stirred_;
   std::vector<Household*> dying_;

@@ -6,6 +6,19 @@
 #include "net/clock.h"
 
 namespace tidelock::bench {
+namespace {
+
+bool is_registered(const Member& member) {
+  return (member.row != nullptr ? member.row->identity : (*member.actor)->client().identity()) !=
+         leases::ClientId{};
+}
+
+void enrol(const Member& member, Instant now) {
+  member.row != nullptr ? member.row->roster->enrol(*member.row, now)
+                        : (*member.actor)->client().enrol(now);
+}
+
+}  // namespace
 
 bool Enrolment::go_on() {
   constexpr std::size_t kHandshakesAtOnce = 64;
@@ -13,7 +26,7 @@ bool Enrolment::go_on() {
   constexpr Duration kPatience = 30s;                // For any one client.
 
   const Instant now = net::now();
-  for (; enrolled_ < asked_ && client(enrolled_).identity() != leases::ClientId{}; ++enrolled_) {
+  for (; enrolled_ < asked_ && is_registered(members_[enrolled_]); ++enrolled_) {
     last_enrolled_ = now;
   }
   if (enrolled_ == members_.size()) return true;
@@ -25,9 +38,9 @@ bool Enrolment::go_on() {
                     ? "the sequencer rejects their key"
                     : "the cluster does not answer, or is full; see `tidelock status`");
   }
-  const std::size_t window = awaited.actors.size() == 1 ? kHandshakesAtOnce : kRegistrationsAtOnce;
+  const std::size_t window = awaited.is_lone() ? kHandshakesAtOnce : kRegistrationsAtOnce;
   for (; asked_ < std::min(enrolled_ + window, members_.size()); ++asked_) {
-    client(asked_).enrol(now);
+    enrol(members_[asked_], now);
     crowd_.attend(*members_[asked_].household);
   }
   return false;

@@ -9,6 +9,7 @@ namespace tidelock::bench {
 struct Member {
   Household* household = nullptr;
   std::optional<Actor>* actor = nullptr;
+  ClientRow* row = nullptr;  // If it has one, the actor only makes the calls that rows do not.
 };
 
 // Connects and registers some members of a crowd, a window of them at a time.
@@ -20,10 +21,6 @@ class Enrolment {
   [[nodiscard]] bool go_on();
 
  private:
-  [[nodiscard]] client::Client& client(std::size_t i) const {
-    return (*members_[i].actor)->client();
-  }
-
   Crowd& crowd_;
   std::span<const Member> members_;
   std::size_t asked_ = 0;

@@ -5,8 +5,12 @@
 namespace tidelock::bench {
 
 void Lapses::watch(leases::Token lease, Instant believed_until, Duration ttl) {
+  watched_[lease] = begin_watch(believed_until, ttl);
+}
+
+Lapses::Watched Lapses::begin_watch(Instant believed_until, Duration ttl) {
   ++counts_.watched;
-  watched_[lease] = {believed_until, ttl};
+  return {believed_until, ttl};
 }
 
 void Lapses::on_belief(leases::Token lease, Instant until, Instant now) {

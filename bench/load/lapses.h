@@ -24,14 +24,16 @@ class Lapses {
   void pause(Instant now);
   void resume(Instant now) { running_since_ = now; }
 
- private:
+  // For a holder that keeps the Watched itself. It inspects that before each change of its belief,
+  // before a pause, and at the end.
   struct Watched {
-    Instant until;  // kNever once its lapse has been counted.
+    Instant until = kNever;  // kNever once its lapse has been counted.
     Duration ttl{};
   };
-
+  [[nodiscard]] Watched begin_watch(Instant believed_until, Duration ttl);
   void inspect(Watched& lease, Instant now);
 
+ private:
   BeliefCounts& counts_;
   TokenTable<Watched> watched_;
   Instant running_since_ = Instant::min();  // kNever during a pause.

@@ -34,10 +34,10 @@ Ending ending_of(const client::Reply& reply) {
 
 }  // namespace
 
-OpenOffers::Stub OpenOffers::open(Instant due, Instant began) {
+OpenOffers::Stub OpenOffers::open(Instant due, Instant began, Carrier carrier) {
   if (free_ == entries_.size()) entries_.push_back({.next_free = free_ + 1});
   Entry& entry = entries_[free_];
-  entry.offer = {due, began};
+  entry.offer = {.due = due, .began = began, .carrier = carrier};
   present_trail.add(footprint_of(entry));
   if (entry.next_free < entries_.size()) prefetch_object(entries_[entry.next_free]);
   return {std::exchange(free_, entry.next_free), ++entry.generation};

@@ -22,7 +22,7 @@ class OpenOffers {
 
   explicit OpenOffers(Filing<Offer> filed) : filed_(std::move(filed)) {}
 
-  [[nodiscard]] Stub open(Instant due, Instant began);
+  [[nodiscard]] Stub open(Instant due, Instant began, Carrier carrier = Carrier::kLibrary);
   void mark_urgent(Stub stub) { entries_[stub.index].offer.urgent_wait = Duration::max(); }
   [[nodiscard]] bool is_open(Stub stub) const {
     return stub.generation != 0 && entries_[stub.index].generation == stub.generation;

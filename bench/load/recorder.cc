@@ -1,12 +1,9 @@
 #include "bench/load/recorder.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/overloaded.h"
-#include "client/keep_alives.h"
 #include "wire/codec.h"
 
 namespace tidelock::bench {
@@ -14,46 +11,6 @@ namespace {
 
 // The answers of the datagram at hand whose trails have yet to be fetched, the next one last.
 thread_local std::vector<nopaxos::CallId> unfetched_answers;
-
-std::uint32_t hash_of(ByteView value) { return XXH32(value.data(), value.size(), 0); }
-
-Operation with_terms(Operation operation, Kind kind, const leases::Terms& terms) {
-  operation.kind = kind;
-  operation.ttl = ShortMillis(terms.ttl.count());
-  operation.limit = terms.limit;
-  operation.value = hash_of(terms.value);
-  return operation;
-}
-
-void note_sighting(Operation& operation, const leases::Lease& lease) {
-  operation.seen = {.waiters = lease.waiter_count,
-                    .holders = static_cast<std::uint16_t>(lease.holder_count)};
-  if (lease.holders.empty()) return;
-  operation.token = lease.holders.front().token;
-  operation.seen.value = hash_of(lease.holders.front().value);
-  operation.seen.limit = lease.holders.front().limit;
-}
-
-Outcome outcome_of(const leases::Failed& failed) {
-  using Reason = leases::Failed::Reason;
-  if (failed.reason == Reason::kGone) return Outcome::kGone;
-  return failed.reason <= Reason::kFull ? Outcome::kNotExecuted : Outcome::kUnknown;
-}
-
-Outcome outcome_of(const leases::Result& result) {
-  using enum Outcome;
-  return std::visit(Overloaded{[](const leases::Granted&) { return kGranted; },
-                               [](const leases::GrantedAll&) { return kGranted; },
-                               [](const leases::Queued&) { return kQueued; },
-                               [](const leases::Busy&) { return kBusy; },
-                               [](const leases::Renewed&) { return kRenewed; },
-                               [](const leases::Released&) { return kReleased; },
-                               [](const leases::Lease&) { return kRead; },
-                               [](const leases::NotExecuted&) { return kNotExecuted; },
-                               [](const leases::Failed& failed) { return outcome_of(failed); },
-                               [](const auto&) { return kUnknown; }},
-                    result);
-}
 
 std::optional<Token> token_granted_by(ByteView result) {
   static const char tag = wire::encode<leases::Result>(leases::Granted{}).front();
@@ -86,6 +43,7 @@ void Recorder::on_call(nopaxos::CallId call, const leases::Request& request, Ins
 void Recorder::on_datagram(ByteView messages) {
   constexpr int kAnswersAhead = 2;
   unfetched_answers.clear();
+  if (!looks_ahead_) return;
   wire::decode_each<nopaxos::ToClient>(messages, [&](const nopaxos::ToClient& message) {
     const auto* answer = std::get_if<nopaxos::Answer>(&message);
     const Pending* pending = answer != nullptr ? pending_.find(answer->call) : nullptr;
@@ -320,17 +278,7 @@ void Recorder::forget(Token lease) {
   claim.origin->believed_until = claim.believed_until;
   if (claim.in_doubt) forgotten_in_doubt_.push_back(claim.name);
   if (claim.renewal_waits_since == kNever) return;
-  // It never left the client. Without a record, the loss of its lease would not count.
-  const Instant began = claim.renewal_waits_since;
-  draft({.began = began,
-         .sent = began,
-         .answered = began,
-         .token = lease,
-         .client = claim.origin->client,
-         .name = claim.name,
-         .ttl = claim.ttl,
-         .kind = Kind::kRenew,
-         .outcome = Outcome::kNotExecuted});
+  filed_(unsent_renewal(*claim.origin, lease, claim.renewal_waits_since));
 }
 
 bool Recorder::prefetch_trail_with(nopaxos::CallId call) {
@@ -349,15 +297,9 @@ bool Recorder::expect_automatic_renewal(Token lease, Instant due, Instant now) {
   Claim* found = claims_.find(lease);
   if (found == nullptr) return true;
   Claim& claim = *found;
-  if (claim.due_by_itself == Instant{}) claim.due_by_itself = due;
-  if (!std::exchange(claim.just_named, false)) {
-    claim.renewal_waits_since = std::min(claim.renewal_waits_since, now);
-  } else if (now < claim.due_by_itself) {
-    return false;
-  }
-  const Duration step = client::renewal_step(claim.ttl);
-  claim.due_by_itself = std::clamp(claim.due_by_itself + 2 * step, now + step, now + 2 * step);
-  return true;
+  const bool named = std::exchange(claim.just_named, false);
+  if (!named) claim.renewal_waits_since = std::min(claim.renewal_waits_since, now);
+  return claim.pace.counts(named, claim.ttl, due, now);
 }
 
 bool Recorder::awaits_keep_alive_from_before(Instant time) {

@@ -8,6 +8,7 @@
 
 #include "bench/history/archive.h"
 #include "bench/load/lapses.h"
+#include "bench/load/notes.h"
 #include "bench/load/token_table.h"
 #include "bench/load/trail.h"
 #include "client/call_table.h"
@@ -40,6 +41,8 @@ class Recorder final : public client::Observer {
   // No renewal of the lease waits any more. The last may have shared an earlier one's request.
   void renewals_answered(Token lease);
   void reserve(std::size_t leases) { claims_.reserve(leases); }  // Growing would stall the worker.
+  // Where few answers are for the library's clients, that is not worth decoding them all twice.
+  void stop_looking_ahead() { looks_ahead_ = false; }
   void prefetch(Token lease) const { claims_.prefetch(lease); }
   [[nodiscard]] nopaxos::CallId last_call() const { return last_call_; }
   // The present operation waits inside its client, and the answer to `call` will let it out.
@@ -78,7 +81,7 @@ class Recorder final : public client::Observer {
     ShortMillis ttl{};
     Instant believed_until;
     Instant renewal_waits_since = kNever;  // The oldest that has begun, and has not been sent.
-    Instant due_by_itself;    // Its next automatic renewal, had it shared no keep-alive.
+    OwnPace pace;
     bool just_named = false;  // By a keep-alive, which the library has yet to announce.
     bool in_doubt = false;    // A renewal has been sent since the last one succeeded.
   };
@@ -102,6 +105,7 @@ class Recorder final : public client::Observer {
   Lapses lapses_;
   client::CallTable<Pending> pending_;
   nopaxos::CallId last_call_;
+  bool looks_ahead_ = true;
   TokenTable<Claim> claims_;
   // By client and group: the token of the last join for each seat.
   absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Token>> seated_;

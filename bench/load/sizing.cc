@@ -20,6 +20,13 @@ constexpr double kShareOfCores = 0.5;             // The servers need the rest.
 constexpr double kShareForSpinning = 0.375;       // Workers that spin take all of theirs.
 constexpr double kCallsGatherFor = 0.001;         // In seconds: those of a socket share a datagram.
 
+// Rows are for many quiet clients. The library has rules of its own for a busy one (streams), and
+// for one with many leases (several groups), and in those cases it costs little for each operation.
+constexpr std::uint32_t kMembersPerWitness = 10;
+constexpr double kMostRateOfARow = 100;
+constexpr double kMostLeasesOfARow = 8;
+constexpr double kMostLeftToWitnesses = 0.2;  // Of the calls. More would make them too busy.
+
 constexpr Duration kBeat = 250us;  // It adds about this much to each latency.
 constexpr double kLeastArrivalsInABeat = 5;
 
@@ -57,6 +64,21 @@ double without_idle_workers(const Workload& workload, Share machine, double work
 }
 
 }  // namespace
+
+std::uint32_t count_rows(const Workload& workload, const Population& population,
+                         std::uint32_t members) {
+  double others = 0;
+  for (std::size_t i = 0; i < population.mix.size(); ++i) {
+    if (const auto verb = static_cast<Verb>(i); !rows_carry(verb))
+      others += population.share_of(verb);
+  }
+  if (members < kMembersPerWitness || others > kMostLeftToWitnesses ||
+      population.ops_per_second > kMostRateOfARow * population.count ||
+      workload.expected_leases(population) > kMostLeasesOfARow * population.count) {
+    return 0;
+  }
+  return members - (members + kMembersPerWitness - 1) / kMembersPerWitness;
+}
 
 std::uint32_t count_workers(const Plan& plan, Share machine) {
   const Workload& workload = plan.workload;

@@ -8,6 +8,14 @@
 
 namespace tidelock::bench {
 
+// Waits and gangs are always the library's business.
+[[nodiscard]] constexpr bool rows_carry(Verb verb) {
+  return verb != Verb::kAcquireWait && verb != Verb::kAcquireAll;
+}
+// How many of the `members` of one socket are rows. The others are clients of the library.
+[[nodiscard]] std::uint32_t count_rows(const Workload& workload, const Population& population,
+                                       std::uint32_t members);
+
 // Raises this process's limit on descriptors as far as it goes. Throws Error.
 [[nodiscard]] std::uint32_t count_workers(const Plan& plan, Share machine);
 

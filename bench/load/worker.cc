@@ -22,6 +22,10 @@ Duration cpu_time() {
   return 1s * time.tv_sec + 1ns * time.tv_nsec;
 }
 
+std::span<ClientRow> rows_of(Household& household) {
+  return household.roster ? household.roster->rows() : std::span<ClientRow>();
+}
+
 }  // namespace
 
 Worker::Worker(Surroundings& around, std::span<const Draws> draws, Share share)
@@ -40,13 +44,19 @@ void Worker::add_troupe(std::size_t index, const Draws& draws) {
   for (std::uint32_t socket = share_.index; socket < population.sockets(); socket += share_.among) {
     const std::uint32_t size = std::min(population.clients_per_socket,
                                         population.count - socket * population.clients_per_socket);
-    households.push_back(&crowd_.add({around_, population, draws}, size));
-    const double leases = workload_.expected_leases(population) * size / population.count;
-    if (Recorder& recorder = households.back()->endpoint.recorder(); size > 1) {
+    Household& household =
+        *households.emplace_back(&crowd_.add({around_, population, draws}, size));
+    auto& actors = household.actors;
+    const double leases = workload_.expected_leases(population) *
+                          static_cast<double>(actors.size()) / population.count;
+    if (Recorder& recorder = household.endpoint.recorder(); size > 1) {
       recorder.reserve(std::lround(leases));
       if (population.auto_renew) recorder.lapses().reserve(std::lround(leases));
     }
-    for (auto& actor : households.back()->actors) members.push_back({households.back(), &actor});
+    for (auto& actor : actors) members.push_back({&household, &actor});
+    for (std::size_t i = 0; ClientRow & row : rows_of(household)) {
+      members.push_back({&household, &actors[i++ % actors.size()], &row});
+    }
   }
   Random random = random_for(around_.plan.recipe.seed, {kArrivals, share_.index, index});
   const Arrivals arrivals(population, static_cast<double>(members.size()) / population.count,
@@ -122,11 +132,15 @@ void Worker::run() {
     Recorder& recorder = household.endpoint.recorder();
     recorder.lapses().unwatch_all(header.ended);
     std::ranges::copy(recorder.names_in_doubt(), std::back_inserter(in_doubt));
+    if (household.roster) household.roster->end_run(header.ended, in_doubt);
   }
   header.names_unread = preloader_.read(std::move(in_doubt));
   header.preloads = preloader_.look_at_sample();
   around_.offers.give_up();
-  for (Household& household : crowd_.households()) household.endpoint.recorder().file_everything();
+  for (Household& household : crowd_.households()) {
+    household.endpoint.recorder().file_everything();
+    if (household.roster) household.roster->bury(1, 1);
+  }
   around_.archivist.flush();
   header.stage = Ledger::Stage::kFinished;
 }
@@ -163,11 +177,19 @@ const Member& Worker::next_member(Troupe& troupe) {
   prefetch_object(*drawn);
   if (troupe.members.size() == troupe.households.size()) {
     prefetch_object(*ahead(6)->household);  // Its actor is inside.
+  } else if (ahead(6)->row != nullptr) {
+    Sleeper::prefetch(ahead(6)->row);
   } else {
     prefetch(Actor::footprint(*ahead(6)->actor));
   }
-  if (!ahead(4)->household->killed) (*ahead(4)->actor)->prefetch_next_pick();
-  if (!ahead(2)->household->killed) (*ahead(2)->actor)->prefetch_next_lease();
+  if (ahead(4)->row != nullptr) {
+    ahead(4)->row->prefetch_next_pick();
+  } else if (!ahead(4)->household->killed) {
+    (*ahead(4)->actor)->prefetch_next_pick();
+  }
+  if (ahead(2)->row == nullptr && !ahead(2)->household->killed) {
+    (*ahead(2)->actor)->prefetch_next_lease();
+  }
   const Member& member = *std::exchange(ahead(0), drawn);
   ++troupe.served;
   return member;
@@ -175,13 +197,17 @@ const Member& Worker::next_member(Troupe& troupe) {
 
 void Worker::arrive(Troupe& troupe, Instant now) {
   const Instant due = start_ + troupe.arrivals.next();
-  const auto [household, actor] = next_member(troupe);
+  const auto [household, actor, row] = next_member(troupe);
   const Verb verb = troupe.draws->verb(troupe.random);
   troupe.arrivals.advance(troupe.random);
 
   if (household->silent()) return;
   crowd_.revive(*household);
-  (*actor)->perform(verb, due, now);
+  if (row != nullptr && rows_carry(verb)) {
+    household->roster->perform(*row, verb, due, now);
+  } else {
+    (*actor)->perform(verb, due, now);
+  }
   crowd_.attend(*household);
 }
 
@@ -209,6 +235,13 @@ void Worker::drain() {
            recorder.awaits_keep_alive_from_before(now) && net::now() < deadline;) {
         crowd_.turn(deadline);
       }
+      for (const Instant now = net::now(); const ClientRow& row : rows_of(household)) {
+        while (row.awaits_keep_alive_from_before(now) && net::now() < deadline)
+          crowd_.turn(deadline);
+      }
+    }
+    for (const ClientRow& row : rows_of(household)) {
+      while (!row.idle() && net::now() < deadline) crowd_.turn(deadline);
     }
     for (std::optional<Actor>& actor : household.actors) {
       while (!actor->client().idle() && net::now() < deadline) crowd_.turn(deadline);

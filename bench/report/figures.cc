@@ -122,7 +122,7 @@ struct Tally {
   }
 
   void add(const Offer& offer) {
-    const auto [due, began, completed, ending, executed, urgent_wait] = offer;
+    const auto [due, began, completed, ending, executed, urgent_wait, carrier] = offer;
     stalls.add(completed);
     if (start <= completed && completed < end) ++completions[window_of(completed)];
     for (auto& [at, count] : sums.in_flight) count += began <= start + at && start + at < completed;
@@ -132,11 +132,18 @@ struct Tally {
     sums.requests_executed += executed;
     Times& window = latencies[window_of(due)];
     window.lateness.add(began - due);
-    window.latency.add((completed != kNever ? completed : ended) - due);
+    const Duration latency = (completed != kNever ? completed : ended) - due;
+    window.latency.add(latency);
+    if (carrier == Carrier::kLibrary) return;
+    Part& part = carrier == Carrier::kRow ? rows : witnesses;
+    part.latency.add(latency);
+    part.completed += completed != kNever;
   }
 
   void add(const Tally& more) {
     stalls.add(more.stalls);
+    rows.add(more.rows);
+    witnesses.add(more.witnesses);
     for (const auto& [window, count] : more.completions) completions[window] += count;
     for (const auto& [at, count] : more.sums.in_flight) sums.in_flight[at] += count;
     sums.completed += more.sums.completed;
@@ -152,12 +159,23 @@ struct Tally {
     Histogram lateness;
     Histogram latency;
   };
+  struct Part {
+    Histogram latency;
+    std::uint64_t completed = 0;
+
+    void add(const Part& more) {
+      latency.add(more.latency);
+      completed += more.completed;
+    }
+  };
 
   Instant start;
   Instant end;
   Instant ended;
   LoadFigures sums;
   Stalls stalls;
+  Part rows;
+  Part witnesses;
   std::map<std::int64_t, Times> latencies;  // By window, like the next.
   absl::flat_hash_map<std::int64_t, std::uint64_t> completions;
 };
@@ -214,6 +232,8 @@ LoadFigures measure_load(const Recording& recording, Duration length,
   figures.timeline = std::move(timeline);
   figures.latency = latencies.quantiles();
   figures.lateness = lateness.quantiles();
+  figures.rows = {all.rows.latency.quantiles(), all.rows.completed};
+  figures.witnesses = {all.witnesses.latency.quantiles(), all.witnesses.completed};
   if (figures.latency.count == 0) return figures;
   figures.longest_stall =
       all.stalls.longest(figures.completed == figures.latency.count ? all.end : all.ended);

@@ -65,12 +65,20 @@ struct ServerFigures {
   std::vector<Tenths> disk;
 };
 
+// Of the operations that one kind of Carrier was offered.
+struct CarrierFigures {
+  Quantiles latency;
+  std::uint64_t completed = 0;
+};
+
 struct LoadFigures {
   std::uint64_t completed = 0;
   std::array<std::uint64_t, kEndingNames.size()> endings{};
   std::uint64_t requests_executed = 0;
   Quantiles latency;  // Of all offered operations.
   Quantiles lateness;
+  CarrierFigures rows;
+  CarrierFigures witnesses;
   Duration longest_stall{};
   std::vector<Window> timeline;
   std::map<Duration, std::uint64_t>

@@ -188,7 +188,17 @@ void add_servers(const Report& report, Json& out) {
   add_footprint("disk", servers.disk, out);
 }
 
+Json carrier_json(const CarrierFigures& figures) {
+  return {{"offered", figures.latency.count},
+          {"completed", figures.completed},
+          {"p50_us", in_us(figures.latency.p50)},
+          {"p99_us", in_us(figures.latency.p99)},
+          {"p999_us", in_us(figures.latency.p999)}};
+}
+
 void add_generator(const Report& report, Json& out) {
+  out["rows"] = carrier_json(report.load.rows);
+  out["library_beside_rows"] = carrier_json(report.load.witnesses);
   const std::vector<Duration>& cpu = report.recording.facts.worker_cpu;
   out["steal_percent"] = rounded(report.recording.facts.counts.steal_percent);
   out["generator_workers"] = cpu.size();

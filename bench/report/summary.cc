@@ -170,6 +170,11 @@ std::string Report::summary() const {
         "calls\n",
         values);
   }
+  if (values["rows"]["offered"] > 0) {
+    constexpr auto kPart = "{completed} of {offered} completed, p50 {p50_us} us, p99 {p99_us} us\n";
+    text += "rows        " + fill(kPart, values["rows"]);
+    text += "beside them " + fill(kPart, values["library_beside_rows"]);
+  }
   text += fill(
       "generator   {generator_workers} workers, {generator_work_us_per_op} us an operation, the "
       "busiest at work {generator_most_work_percent}% of the time; late "

@@ -13,12 +13,14 @@ namespace {
 
 // What one worker takes on, each by itself. These leave it room for retries.
 constexpr double kDatagramsPerWorker = 28'000;
-constexpr double kOperationsPerWorker = 120'000;  // One takes it 2 us, but 8 in a backlog.
-constexpr double kRenewalsPerWorker = 400'000;    // Those of the library, which come in bunches.
-constexpr double kSocketsPerWorker = 12'000;      // For a quick setup. It can hold more.
-constexpr double kShareOfCores = 0.5;             // The servers need the rest.
-constexpr double kShareForSpinning = 0.375;       // Workers that spin take all of theirs.
-constexpr double kCallsGatherFor = 0.001;         // In seconds: those of a socket share a datagram.
+constexpr double kOperationsPerWorker = 120'000;       // One takes it 2 us, but 8 in a backlog.
+constexpr double kDatagramsOfRowsPerWorker = 100'000;  // Their sockets stay in the cache.
+constexpr double kOperationsOfRowsPerWorker = 350'000;
+constexpr double kRenewalsPerWorker = 400'000;  // Those of the library, which come in bunches.
+constexpr double kSocketsPerWorker = 12'000;    // For a quick setup. It can hold more.
+constexpr double kShareOfCores = 0.5;           // The servers need the rest.
+constexpr double kShareForSpinning = 0.375;     // Workers that spin take all of theirs.
+constexpr double kCallsGatherFor = 0.001;       // In seconds: those of a socket share a datagram.
 
 // Rows are for many quiet clients. The library has rules of its own for a busy one (streams), and
 // for one with many leases (several groups), and in those cases it costs little for each operation.
@@ -34,6 +36,7 @@ constexpr double kBaseHeap = 32 << 20;
 constexpr double kHeapPerSocket = 3000;
 constexpr double kHeapPerClient = 1000;
 constexpr double kHeapPerLease = 1100;
+constexpr double kHeapOfARow = 0.5;  // Of either of those two.
 constexpr double kHeapPerWaitingOperation = 1000;
 constexpr double kMaxHeapForBacklog = 256 << 20;
 
@@ -48,10 +51,33 @@ double most_sockets_per_worker() {
   return std::max(static_cast<double>(std::min(limit.rlim_cur, kPorts)) - kSpare, kSpare);
 }
 
+double share_left_to_library(const Population& population) {
+  return population.share_of(Verb::kAcquireWait) + population.share_of(Verb::kAcquireAll);
+}
+
+// Of a population's members, or of its operations that rows can carry.
+double share_of_rows(const Workload& workload, const Population& population) {
+  const std::uint32_t members = std::min(population.clients_per_socket, population.count);
+  return static_cast<double>(count_rows(workload, population, members)) / members;
+}
+
+// An arrival is more than one request. A lease that is held for a set time has its release, and a
+// wait may take a poll and a Confirm.
+double requests_per_arrival(const Population& population) {
+  const double waits = population.share_of(Verb::kAcquireWait);
+  const double gang = (population.gang.least + population.gang.most) / 2.0;
+  const double grants =
+      population.share_of(Verb::kAcquire) + waits + population.share_of(Verb::kAcquireAll) * gang;
+  return 1 + 2 * waits + (population.hold ? grants : 0);
+}
+
 double workers_for(const Workload& workload, const Population& population) {
-  const double rate = workload.peak_rate(population);
+  const double rate = workload.peak_rate(population) * requests_per_arrival(population);
   const double datagrams = std::min(rate, population.sockets() / kCallsGatherFor);
-  return datagrams / kDatagramsPerWorker + rate / kOperationsPerWorker +
+  const double by_rows =
+      share_of_rows(workload, population) * (1 - share_left_to_library(population));
+  return datagrams / (by_rows > 0 ? kDatagramsOfRowsPerWorker : kDatagramsPerWorker) +
+         rate * (by_rows / kOperationsOfRowsPerWorker + (1 - by_rows) / kOperationsPerWorker) +
          workload.automatic_renewal_rate(population) / kRenewalsPerWorker;
 }
 
@@ -67,12 +93,7 @@ double without_idle_workers(const Workload& workload, Share machine, double work
 
 std::uint32_t count_rows(const Workload& workload, const Population& population,
                          std::uint32_t members) {
-  double others = 0;
-  for (std::size_t i = 0; i < population.mix.size(); ++i) {
-    if (const auto verb = static_cast<Verb>(i); !rows_carry(verb))
-      others += population.share_of(verb);
-  }
-  if (members < kMembersPerWitness || others > kMostLeftToWitnesses ||
+  if (members < kMembersPerWitness || share_left_to_library(population) > kMostLeftToWitnesses ||
       population.ops_per_second > kMostRateOfARow * population.count ||
       workload.expected_leases(population) > kMostLeasesOfARow * population.count) {
     return 0;
@@ -112,7 +133,7 @@ std::uint32_t count_own_cores(const Plan& plan) {
   const double most = std::floor(cores * kShareForSpinning);
   double workers = count_workers(plan, {});
   if (!plan.workers) workers = without_idle_workers(plan.workload, {}, std::min(workers, most));
-  return workers >= cores / 4 && workers <= most ? static_cast<std::uint32_t>(workers) : 0;
+  return workers >= cores / 8 && workers <= most ? static_cast<std::uint32_t>(workers) : 0;
 }
 
 // Between such frequent arrivals a worker would spin, and so take a whole core from the servers.
@@ -134,8 +155,11 @@ std::size_t expected_heap(const Workload& workload, Share worker) {
   double backlog = workload.peak_rate() / worker.among;
   for (const Population& each : workload.populations) {
     const double share = static_cast<double>(worker.of(each.sockets())) / each.sockets();
-    heap += share * (each.sockets() * kHeapPerSocket + each.count * kHeapPerClient +
-                     workload.expected_leases(each) * kHeapPerLease);
+    const double size = 1 - share_of_rows(workload, each) * (1 - kHeapOfARow);
+    heap += share *
+            (each.sockets() * kHeapPerSocket +
+             size * (each.count * kHeapPerClient + workload.expected_leases(each) * kHeapPerLease));
+    worker = worker.after(each.sockets());
     for (const Burst& burst : each.bursts) {
       const double extra_rate = each.ops_per_second * std::max(burst.factor - 1, 0.0);
       backlog += extra_rate * in_seconds(burst.length) * share;

@@ -33,15 +33,19 @@ Worker::Worker(Surroundings& around, std::span<const Draws> draws, Share share)
       workload_(around.plan.workload),
       share_(share),
       preloader_(crowd_, {around, workload_.populations.front(), draws.front()}, share) {
-  for (std::size_t i = 0; i < draws.size(); ++i) add_troupe(i, draws[i]);
+  for (std::size_t i = 0; i < draws.size(); ++i) {
+    add_troupe(i, draws[i], share);
+    share = share.after(workload_.populations[i].sockets());
+  }
   plan_changes();
 }
 
-void Worker::add_troupe(std::size_t index, const Draws& draws) {
+void Worker::add_troupe(std::size_t index, const Draws& draws, Share sockets) {
   const Population& population = workload_.populations[index];
   std::vector<Household*> households;
   std::vector<Member> members;
-  for (std::uint32_t socket = share_.index; socket < population.sockets(); socket += share_.among) {
+  for (std::uint32_t socket = sockets.index; socket < population.sockets();
+       socket += sockets.among) {
     const std::uint32_t size = std::min(population.clients_per_socket,
                                         population.count - socket * population.clients_per_socket);
     Household& household =
@@ -62,7 +66,7 @@ void Worker::add_troupe(std::size_t index, const Draws& draws) {
   const Arrivals arrivals(population, static_cast<double>(members.size()) / population.count,
                           -workload_.warmup, random);
   Troupe& troupe = troupes_.emplace_back(
-      Troupe{&draws, std::move(households), std::move(members), random, arrivals});
+      Troupe{&draws, sockets.index, std::move(households), std::move(members), random, arrivals});
   if (troupe.members.empty()) return;
   for (const Member*& each : troupe.upcoming) {
     each = &troupe.members[draw_below(troupe.members.size(), troupe.random)];
@@ -78,7 +82,7 @@ void Worker::plan_changes() {
     const std::size_t shift = draw_below(sockets, random);
     const std::size_t struck = std::lround(sockets * fault.target.percent / 100);
     std::vector<Household*> victims;
-    std::size_t socket = share_.index;
+    std::size_t socket = troupes_[fault.target.population].first_socket;
     for (Household* household : troupes_[fault.target.population].households) {
       if ((socket + shift) % sockets < struck) victims.push_back(household);
       socket += share_.among;

@@ -24,6 +24,7 @@ class Worker {
   // This worker's part of a population.
   struct Troupe {
     const Draws* draws = nullptr;
+    std::uint32_t first_socket = 0;  // In its population.
     std::vector<Household*> households;
     std::vector<Member> members;
     Random random;
@@ -39,7 +40,7 @@ class Worker {
     bool undo = false;
   };
 
-  void add_troupe(std::size_t population, const Draws& draws);
+  void add_troupe(std::size_t population, const Draws& draws, Share sockets);
   void plan_changes();
 
   void offer_until(Duration end);

@@ -31,6 +31,11 @@ struct Share {
   [[nodiscard]] std::uint32_t of(std::uint32_t things) const {
     return (things + among - 1 - index) / among;
   }
+  // For the next kind of things, whose dealing goes on where that of these ended. Or else the first
+  // parts would get all of each kind that has few.
+  [[nodiscard]] Share after(std::uint32_t things) const {
+    return {(index + among - things % among) % among, among};
+  }
 };
 
 struct Plan {

@@ -71,16 +71,6 @@ double requests_per_arrival(const Population& population) {
   return 1 + 2 * waits + (population.hold ? grants : 0);
 }
 
-double workers_for(const Workload& workload, const Population& population) {
-  const double rate = workload.peak_rate(population) * requests_per_arrival(population);
-  const double datagrams = std::min(rate, population.sockets() / kCallsGatherFor);
-  const double by_rows =
-      share_of_rows(workload, population) * (1 - share_left_to_library(population));
-  return datagrams / (by_rows > 0 ? kDatagramsOfRowsPerWorker : kDatagramsPerWorker) +
-         rate * (by_rows / kOperationsOfRowsPerWorker + (1 - by_rows) / kOperationsPerWorker) +
-         workload.automatic_renewal_rate(population) / kRenewalsPerWorker;
-}
-
 // A socket is not divided, so some numbers of workers leave the busiest as busy as fewer would.
 double without_idle_workers(const Workload& workload, Share machine, double workers) {
   const auto weight = [&](const Population& each) { return workers_for(workload, each); };
@@ -99,6 +89,16 @@ std::uint32_t count_rows(const Workload& workload, const Population& population,
     return 0;
   }
   return members - (members + kMembersPerWitness - 1) / kMembersPerWitness;
+}
+
+double workers_for(const Workload& workload, const Population& population) {
+  const double rate = workload.peak_rate(population) * requests_per_arrival(population);
+  const double datagrams = std::min(rate, population.sockets() / kCallsGatherFor);
+  const double by_rows =
+      share_of_rows(workload, population) * (1 - share_left_to_library(population));
+  return datagrams / (by_rows > 0 ? kDatagramsOfRowsPerWorker : kDatagramsPerWorker) +
+         rate * (by_rows / kOperationsOfRowsPerWorker + (1 - by_rows) / kOperationsPerWorker) +
+         workload.automatic_renewal_rate(population) / kRenewalsPerWorker;
 }
 
 std::uint32_t count_workers(const Plan& plan, Share machine) {

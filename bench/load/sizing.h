@@ -16,6 +16,9 @@ namespace tidelock::bench {
 [[nodiscard]] std::uint32_t count_rows(const Workload& workload, const Population& population,
                                        std::uint32_t members);
 
+// How many workers a population would keep busy, with room for retries.
+[[nodiscard]] double workers_for(const Workload& workload, const Population& population);
+
 // Raises this process's limit on descriptors as far as it goes. Throws Error.
 [[nodiscard]] std::uint32_t count_workers(const Plan& plan, Share machine);
 

@@ -76,6 +76,18 @@ void acknowledge_renewals_only(Fate& fate) {
   if (write_of<Renew>(fate)) answer_without_executing(fate, Renewed{kWorkloadsTtl});
 }
 
+void forget_clients_after_four_writes(Fate& fate) {
+  const auto* write = std::get_if<Write>(&fate.request);
+  if (write && write->number.value > 4)
+    answer_without_executing(fate, Failed{Failed::Reason::kUnknownClient});
+}
+
+void keep_one_result_for_each_client(Fate& fate) {
+  const auto* write = std::get_if<Write>(&fate.request);
+  if (write && write->number > write->acknowledged.next())
+    answer_without_executing(fate, Failed{Failed::Reason::kTooManyInFlight});
+}
+
 // No answer to a write shows it.
 void store_another_value(Fate& fate) {
   if (auto* acquire = write_of<Acquire>(fate)) acquire->terms.value = "wrong";
@@ -131,6 +143,8 @@ Bug bug_named(std::string_view name) {
                                              {"denied", say_renewals_are_denied},
                                              {"slow-reads", read_slowly},
                                              {"talkative", send_needless_notices},
+                                             {"forgetful", forget_clients_after_four_writes},
+                                             {"one-result", keep_one_result_for_each_client},
                                              {"other-value", store_another_value},
                                              {"granted-again", grant_held_names_again},
                                              {"not-extended", acknowledge_renewals_only}};

@@ -217,5 +217,84 @@ TEST_F(Planted, LeasesThatAreKeptWhileTheProxiesAreDownAreNoLateExpiry) {
   EXPECT_EQ(result.at("violations"), 0);
 }
 
+// Nine in ten clients of the first population are rows, which keep their own records and beliefs.
+struct PlantedAmongRows : Planted {
+  void run(std::string_view bug, std::string_view workload, std::string_view more = "") {
+    std::string shared(workload);
+    Planted::run(bug, shared.insert(shared.find("count ="), "clients_per_socket = 10\n"), more);
+    EXPECT_GT(rows("offered"), result.at("library_beside_rows").at("offered"));
+  }
+  [[nodiscard]] int rows(const char* key) const { return result.at("rows").at(key); }
+};
+
+constexpr std::string_view kTriers = R"(
+  name = "triers"
+  seconds = 3
+  [[clients]]
+  name = "triers"
+  count = 20
+  ops_per_second = 400
+  mix = { acquire = 1 }
+  keys = { prefix = "row/", count = 1000000 }
+  ttl_ms = [100, 100]
+)";
+
+TEST_F(PlantedAmongRows, WithNoBugEveryAnswerIsCheckedAndRight) {
+  run("none", kRunners);
+  EXPECT_EQ(exit_code, 0);
+  EXPECT_GE(result.at("records_checked"), result.at("requests_executed"));
+}
+
+// The library's tenth alone could not send so many.
+TEST_F(PlantedAmongRows, LeasesRenewByKeepAlives) {
+  run("none", kJobs, "[[faults]]\nat_s = 3\ndo = 'pause'\ntarget = 'all-replicas'\nfor_s = 0.1");
+  EXPECT_EQ(result.at("violations"), 0);
+  EXPECT_GT(result.at("keep_alives"), ended("renewed") / 6);
+}
+
+TEST_F(PlantedAmongRows, RevokedRenewalsLapseEveryBelief) {
+  run("revoked", kJobs);
+  EXPECT_EQ(result.at("beliefs_lapsed"), ended("granted"));
+}
+
+TEST_F(PlantedAmongRows, RenewalsThatAreNeverAnsweredLoseLiveLeases) {
+  run("swallowed", kJobs);
+  EXPECT_EQ(ended("renewed"), 0);
+  EXPECT_GT(result.at("live_leases_lost"), ended("granted") / 2);
+  EXPECT_THAT(failures(), ElementsAre("live_leases_lost", "beliefs_lapsed"));
+}
+
+TEST_F(PlantedAmongRows, LapsedBeliefsFailARunThatLosesNoLease) {
+  run("denied", kJobs);
+  EXPECT_EQ(result.at("holders_watched"), ended("granted"));
+  EXPECT_THAT(failures(), ElementsAre("beliefs_lapsed"));
+}
+
+TEST_F(PlantedAmongRows, AHeldNameThatIsGrantedAgainIsAViolation) {
+  run("granted-again", kRunners);
+  EXPECT_GT(violations("overlapping_beliefs"), 0);
+  EXPECT_GT(violations("double_grant"), 0);
+}
+
+TEST_F(PlantedAmongRows, ARenewalThatIsAcknowledgedButNotAppliedIsAViolation) {
+  run("not-extended", kRunners);
+  EXPECT_GT(violations("overlapping_beliefs"), 0);
+}
+
+// With one identity each, the 20 clients could complete only 80 writes.
+TEST_F(PlantedAmongRows, AnEvictedClientRegistersAgain) {
+  run("forgetful", kTriers);
+  EXPECT_GT(ended("unknown"), 0);
+  EXPECT_GT(rows("completed"), 80);
+  EXPECT_EQ(result.at("violations"), 0);
+}
+
+// With this delay, several writes of a client gather into each batch.
+TEST_F(PlantedAmongRows, AWriteThatFindsNoRoomForItsResultIsSentAgain) {
+  run("one-result", kTriers, "[network]\ndelay_ms = 5");
+  EXPECT_EQ(not_completed(), 0);
+  EXPECT_EQ(result.at("violations"), 0);
+}
+
 }  // namespace
 }  // namespace tidelock::planted

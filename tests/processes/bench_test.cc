@@ -84,6 +84,52 @@ TEST_F(Bench, FindsNoViolationUnderLossAndEveryKindOfFault) {
   EXPECT_GT(std::filesystem::file_size(path("timeline.svg")), 0);
 }
 
+TEST_F(Bench, RowsLoseNoLeaseUnderLossAndEveryKindOfFault) {
+  std::ofstream(path("rows.toml")) << std::ifstream(EVERY_FAULT).rdbuf() << R"(
+    [[clients]]
+    name = "holders"
+    count = 100
+    ops_per_second = 200
+    mix = { renew = 60, acquire = 15, release = 10, get = 10, acquire_wait = 3, acquire_all = 2 }
+    keys = { prefix = "machine/", count = 300, zipf = 0.6 }
+    ttl_ms = [3000, 4000]
+    wait_ms = 500
+    gang = [2, 3]
+    clients_per_socket = 20
+    [[clients]]
+    name = "tasks"
+    count = 100
+    ops_per_second = 50
+    mix = { acquire = 1 }
+    keys = { prefix = "task/", count = 1000 }
+    ttl_ms = [3000, 4000]
+    hold_ms = [1000, 6000]
+    auto_renew = true
+    clients_per_socket = 20
+    [[faults]]
+    at_s = 1.5
+    do = "kill"
+    target = "clients:tasks:40"
+    for_s = 1
+    [[faults]]
+    at_s = 3.5
+    do = "pause"
+    target = "clients:tasks:40"
+    for_s = 4
+    [[faults]]
+    at_s = 5.5
+    do = "pause"
+    target = "clients:holders:40"
+    for_s = 1
+  )";
+  const json result = figures("bench " + path("rows.toml"));
+  SCOPED_TRACE(result.dump());
+  EXPECT_EQ(result.at("live_leases_lost"), 0);
+  EXPECT_EQ(result.at("violations"), 0);
+  EXPECT_GT(result.at("rows").at("completed"), result.at("library_beside_rows").at("completed"));
+  EXPECT_GT(result.at("library_beside_rows").at("completed"), 0);
+}
+
 TEST_F(Bench, DelaysEachOfTheFourHopsOfAnOperation) {
   EXPECT_GT(figures("bench " + small_workload("[network]\ndelay_ms = 4")).at("p50_us"), 16'000);
 }

@@ -41,6 +41,17 @@ TEST_F(Figures, LatencyRunsFromWhenAnOperationWasDueHoweverLateItWasSent) {
   EXPECT_EQ(measure().lateness.max, 40ms);
 }
 
+TEST_F(Figures, RowsAndTheLibraryBesideThemAreAlsoCountedApart) {
+  due_at(1) = {.due = at(1), .began = at(1), .completed = at(8), .carrier = Carrier::kRow};
+  due_at(2) = {.due = at(2), .began = at(2), .carrier = Carrier::kWitness};
+  const LoadFigures figures = measure();
+  EXPECT_EQ(figures.latency.count, 1000);
+  EXPECT_EQ(figures.rows.completed, 1);
+  EXPECT_EQ(figures.rows.latency.max, 7ms);
+  EXPECT_EQ(figures.witnesses.completed, 0);
+  EXPECT_EQ(figures.witnesses.latency.count, 1);
+}
+
 TEST_F(Figures, AnOperationThatNeverCompletesCountsUntilTheRunEnded) {
   for (int ms = 0; ms < 11; ++ms) due_at(ms * 10).completed = kNever;
   const LoadFigures figures = measure();

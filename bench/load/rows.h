@@ -1,4 +1,4 @@
-// Clients, leases and calls as flat rows. A client of the library is spread over some forty cache
+// Clients, leases and calls as flat rows. A client of the library is spread over dozens of cache
 // lines, which one worker of many thousands must fetch for each operation. A row has four.
 // See journal/a-generator-of-rows.md.
 #pragma once

@@ -12,10 +12,10 @@ namespace tidelock::bench {
 namespace {
 
 // What one worker takes on, each by itself. These leave it room for retries.
-constexpr double kDatagramsPerWorker = 28'000;
-constexpr double kOperationsPerWorker = 120'000;       // One takes it 2 us, but 8 in a backlog.
-constexpr double kDatagramsOfRowsPerWorker = 100'000;  // Their sockets stay in the cache.
-constexpr double kOperationsOfRowsPerWorker = 350'000;
+constexpr double kDatagramsPerWorker = 30'000;
+constexpr double kOperationsPerWorker = 120'000;      // One takes it 2 us, but 8 in a backlog.
+constexpr double kDatagramsOfRowsPerWorker = 50'000;  // Their sockets stay in the cache.
+constexpr double kOperationsOfRowsPerWorker = 220'000;
 constexpr double kRenewalsPerWorker = 400'000;  // Those of the library, which come in bunches.
 constexpr double kSocketsPerWorker = 12'000;    // For a quick setup. It can hold more.
 constexpr double kShareOfCores = 0.5;           // The servers need the rest.

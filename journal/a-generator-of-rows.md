@@ -32,7 +32,7 @@ and the library's spacing, and hardly from the rate. The cost of an operation th
 | option | verdict |
 |---|---|
 | Tune the library: a wheel for its timers, fewer allocations | Not built. The functions concerned were about an eighth of the profile |
-| Rows all the way down to the socket, as in the prototype | Not built. It handled no fault, and would repeat the 500 lines that pace, retry and search. `Connection` is only about 6% of the new profile |
+| Rows all the way down to the socket, as in the prototype | Not built. It handled no fault, and would repeat the 500 lines that pace, retry and search. `Connection` is only about 5% of the new profile |
 | Rows that turn into library clients at the first trouble | Not built. The library would have to import an identity with its open writes, and a fault would bring the old cost back just when it hurts |
 | **Rows in place of `Actor`, `Client`, `Acquirer`, `Holding`, `Group` and `Recorder`** | Chosen |
 
@@ -58,10 +58,10 @@ A quiet machine of 32 cores, the same servers, and three alternate runs of be2d4
 | | rows | 6 | 3.5, 3.4, 3.3 | 81 to 83% | 34, 3.7, 8.1 | 98, 12, 47 |
 
 The servers were near their ceiling, so the last column is mostly noise. Fewer workers cost less, since each has its own beat.
-With 8 workers on both sides the gain is only 15%, because the old run was slower and so sent fewer, fuller datagrams (0.12 to 0.19 an operation, against 0.21 to 0.28). The program's own share fell from about 6.2 us to 4.0.
+With 8 workers on both sides the gain is only 15%, because the old run was slower and so sent fewer, fuller datagrams (0.12 to 0.19 an operation, against 0.21 to 0.28). The program's own share fell from about 6 us to 4.
 That leaves the generator at 1.9 times its roofline, with no function of its own over 2.5%. Two million a second has not been run.
 
-Both generators offered the same: 0.93 against 0.92 requests an operation, and 0.26 keep-alives. In all nine runs with rows, their p50 and that of the library beside them were within 3%.
+Both generators offered the same: 0.925 against 0.923 requests an operation, and 0.26 keep-alives. In all nine runs with rows, their p50 and that of the library beside them were within 3%.
 In a run with killed and paused clients, a killed sequencer and an outage of 11 s, the two generators completed 298,466 and 300,589 operations, left 18,172 and 17,922 unknown, and lapsed 1,045 and 1,087 beliefs. Neither lost a lease.
 
 **A client with its own socket costs far more.** In `peak-loss` each has one, and none is a row. An operation takes the generator 18 to 21 us of work (44 to 48 with spinning), and the servers 31 to 33.
@@ -71,7 +71,7 @@ It sends 1.08 datagrams, against 0.06 in `capacity`.
 
 On a mix of reads, short claims and waits, the old generator once fell 47 s behind. We do not have that file, and did not reproduce that figure. A mix like it showed two faults, either of which lets a worker fall behind without bound:
 
-- **Workers were counted by arrivals.** A short claim is two requests, and a wait may take a poll and a `Confirm` too. Our mix of 75,000 arrivals a second got one worker, which made 113,000 operations and the polls. Claims alone could have given it 240,000. Workers are now counted by requests.
+- **Workers were counted by arrivals.** A short claim is two requests, and a wait may take a poll and a `Confirm` too. Our mix of 75,000 arrivals a second got one worker, which made 113,000 operations and the polls. Claims alone could have given it over 200,000. Workers are now counted by requests.
 - **Each population's first socket went to the first worker.** With few sockets in each, a few workers had all the load and the others none. The dealing now goes on from one population to the next.
 
 A socket is still not divided, so one socket cannot carry more than one worker can.

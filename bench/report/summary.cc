@@ -25,6 +25,13 @@ std::string fill(std::string text, const Json& values) {
   return text;
 }
 
+std::string describe_rows(const Json& values) {
+  if (values.at("rows").at("offered") == 0) return {};
+  const std::string part = "{completed} of {offered} completed, p50 {p50_us} us, p99 {p99_us} us\n";
+  return fill("rows        " + part, values.at("rows")) +
+         fill("beside them " + part, values.at("library_beside_rows"));
+}
+
 std::string describe_footprint(const Json& values) {
   std::string text;
   for (const auto& [title, key] : {std::pair{"memory", "rss"}, {"disk", "disk"}}) {
@@ -170,11 +177,7 @@ std::string Report::summary() const {
         "calls\n",
         values);
   }
-  if (values["rows"]["offered"] > 0) {
-    constexpr auto kPart = "{completed} of {offered} completed, p50 {p50_us} us, p99 {p99_us} us\n";
-    text += "rows        " + fill(kPart, values["rows"]);
-    text += "beside them " + fill(kPart, values["library_beside_rows"]);
-  }
+  text += describe_rows(values);
   text += fill(
       "generator   {generator_workers} workers, {generator_work_us_per_op} us an operation, the "
       "busiest at work {generator_most_work_percent}% of the time; late "

@@ -160,5 +160,5 @@ Any new message changes the simulator's draws. Three stories then failed at thei
 | story | fails at version 3 | at 4 | |
 |---|---|---|---|
 | `ReadInAGroupOfThree.IsNotRunOnADeposedLeadersSpeculativeState` | 5 of 10 | 4 of 10 | Its read could go to the other follower. Now it cannot, and 16 seeds pass at each version. |
-| `OverloadedFrontend.KeepsHoldersSafeAndLeaseTimeRunningAndRecovers` | 4 of 12 | 3 of 12 | Not changed. It bounds the p99 of 1,000 calls, with 1% loss each way. |
-| `UrgentFlood.OfSeveralHostsBesideOrdinaryCallsStaysWithinTheirPrincipalsRate` | 1 of 10 | 2 of 10 | Not changed. It ran 1,102 calls a second, where 1,100 are allowed. |
+| `OverloadedFrontend.KeepsHoldersSafeAndLeaseTimeRunningAndRecovers` | 4 of 12 | 3 of 12 | [An open bug](bugs/two-bounds-that-one-seed-hid.md). |
+| `UrgentFlood.OfSeveralHostsBesideOrdinaryCallsStaysWithinTheirPrincipalsRate` | 1 of 10 | 2 of 10 | Likewise. |

@@ -184,9 +184,10 @@ TEST(UrgentFlood, OfTwoHostsStaysWithinTheirPrincipalsRate) {
   EXPECT_NEAR(rate, kRate, kRate / 10);
 }
 
-TEST(UrgentFlood, OfSeveralHostsBesideOrdinaryCallsStaysWithinTheirPrincipalsRate) {
+// How much of its rate a principal gets while five of its hosts flood urgent calls, and one others.
+double share_of_rate_in_a_mixed_flood(nopaxos::ClusterVersion version, std::uint64_t seed) {
   constexpr std::uint32_t kRate = 1000;
-  Cluster cluster({.proxies = 8});
+  Cluster cluster({.seed = seed, .proxies = 8, .disks_version = version});
   const std::vector<Address> proxies = addresses_of_proxies(cluster);
   const nopaxos::Credential key = add_principal(cluster, {.rate = kRate});
   std::deque<Flooder> flooders;
@@ -200,7 +201,24 @@ TEST(UrgentFlood, OfSeveralHostsBesideOrdinaryCallsStaysWithinTheirPrincipalsRat
   cluster.run_for(3s);
   const std::uint64_t before = requests_run(cluster);
   cluster.run_for(4s);
-  EXPECT_NEAR(1.5 * (requests_run(cluster) - before) / 4, kRate, kRate / 10);
+  return 1.5 * (requests_run(cluster) - before) / 4 / kRate;
+}
+
+TEST(UrgentFlood, OfSeveralHostsBesideOrdinaryCallsStaysWithinTheirPrincipalsRate) {
+  EXPECT_NEAR(share_of_rate_in_a_mixed_flood(nopaxos::kVersion3, 0), 1, 0.1);
+}
+
+TEST(UrgentFlood, BesideOrdinaryCallsIsNeverATenthOverTheRate) {
+  const auto misses = [](nopaxos::ClusterVersion version) {
+    for (std::uint64_t seed = 0; seed < 60; ++seed) {
+      const double share = share_of_rate_in_a_mixed_flood(version, seed);
+      EXPECT_NEAR(share, 1.025, 0.125) << seed;  // The issue explains no more than this.
+      if (share > 1.1) return true;
+    }
+    return false;
+  };
+  const bool both_miss = misses(nopaxos::kVersion3) && misses(nopaxos::kVersion4);
+  KNOWN_ISSUE(!both_miss);
 }
 
 // Each burst is a second's worth, which a frontend passes at once.

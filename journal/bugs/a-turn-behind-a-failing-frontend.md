@@ -33,7 +33,7 @@ The first guess, that a waiter comes back to the slow standby, was wrong for see
 | `frontend-half-cut-off` 20 | 0.20 s | 0.05 s |
 | `frontend-half-cut-off` 25, 47 | 0.39 and 0.21 s | the same |
 
-So `slow-standby` still had 8 late seeds of 16. Why the copy did not help those, or made two worse, was not traced. It cannot help a waiter that gets no notice, as in [a turn during a search](a-turn-during-a-search.md).
+So `slow-standby` still had 7 late seeds of 16. Why the copy did not help those, or made two worse, was not traced. It cannot help a waiter that gets no notice, as in [a turn during a search](a-turn-during-a-search.md).
 A whole fix needs a second frontend that knows each waiter, and a `Confirm` that does not depend on the first. That changes the rules of every client.
 
 **Tests.** `ProxyOutage.AWaiterWhoseProxySlows…` and `ProxyOutage.AWaiterWhoseProxyIsCutOff…` force the cause, and are expected to fail. `AtThePeak` excuses none of this, so a change of timing can make it fail again in these scenarios.
@@ -49,3 +49,11 @@ But the test counts an outage only as three whole intervals of 10 ms with no ans
 - **A busy fleet's traffic in an outage** stayed within its bound in 100 runs after 3447b2b3. That commit changed only the simulator, so it hid the bug.
   In six runs each, the worst second had up to 1.60 datagrams for each call with frontends 60% busy, 1.78 at 80%, 1.89 at 90% and 1.99 at 95%. Only at 95% was the bound missed, in four runs. `Overload.AFleetSendsLittleMore…` now runs there, with a control at 60%.
 - **Seed 940003630** of the lasting faults takes 17 s again, with the trace in [three slow seeds](three-slow-seeds.md). The election ends at 5.46 s under s0, whose votes come only from r0, r4 and r2, and r2's writes take 2.4 s. It is now expected to fail.
+
+## New proxies advise too short a wait
+
+Seed 20500972644076672 misses "a calm call takes about one datagram each way", which it kept at 8d013286. Its 64 proxies see about 55 calls a second each.
+A frontend's estimate of the latency starts at 2 ms and follows 128 calls, so it needs seconds to reach this fleet's. Meanwhile clients send needless copies: 478 in 3,677 datagrams, after a mean advice of 3.0 ms where the median call takes 3.1 ms.
+The datagrams for each call fall from 1.24 to 1.11 during the calm second, and the bound is 1.15. The estimator has not changed since 8d013286, so this looks like an old bug that timing moved. The commit that tipped the seed was not sought.
+
+Six seconds later they are at 1.02. It is open, and `Overload.AFleetSendsNoNeedlessCopies…` is expected to fail. Giving the first samples more weight should mend it. That was not tried.

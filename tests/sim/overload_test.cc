@@ -158,6 +158,21 @@ TEST(Overload, AFleetSendsLittleMoreInAnOutageThoughItsFrontendsWereBusy) {
   KNOWN_ISSUE(!misses(plan, kBound));
 }
 
+// Each of 64 proxies sees so few calls that its advice stays below their latency for seconds.
+TEST(Overload, AFleetSendsNoNeedlessCopiesThoughItsProxiesAreNew) {
+  Cluster cluster(drawn_fleet(20500972644076672, "32-of-64-proxies-die"));
+  FleetRun run(cluster);
+  const auto datagrams_per_call = [&] {
+    return run.fleet().tally().datagrams_per_call(run.now() - 1s, run.now()).sent;
+  };
+  const double at_first = datagrams_per_call();
+  cluster.run_for(6s);
+  const double later = datagrams_per_call();
+  fmt::print("{:.3f} datagrams for each call at first, and {:.3f} later\n", at_first, later);
+  ASSERT_LE(later, 1.15);
+  KNOWN_ISSUE(at_first <= later + 0.03);
+}
+
 TEST(Overload, AFleetStaysNormalThroughoutAFlood) {
   KNOWN_ISSUE(!misses(drawn_fleet(81400150176, "flood-of-calls"), "the fleet is normal again"));
 }

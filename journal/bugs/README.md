@@ -364,6 +364,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-pause-used-up-the-wait-for-proxies](a-pause-used-up-the-wait-for-proxies.md): leases expired if the proxies woke last from a long pause of all servers.
 - [proxies-that-the-sequencers-file-lacks](proxies-that-the-sequencers-file-lacks.md): **partly open.** They are not awaited after a power cut, and the runbook left them out.
 - [stopped-lease-time-stretches-a-grace](stopped-lease-time-stretches-a-grace.md): **open.** Slow disks or lost large datagrams keep a rotated key alive.
+- [a-turn-behind-a-failing-frontend](a-turn-behind-a-failing-frontend.md): **open.** A waiter holds late behind a slow or cut-off frontend, and new proxies draw needless copies.
 - [a-turn-during-a-search](a-turn-during-a-search.md): **open.** A waiter that is looking for a frontend holds late, or loses its turn.
 - [a-lossy-proxy](a-lossy-proxy.md): a proxy that lost most of its datagrams stayed in service.
 - [a-long-search](a-long-search.md): clients tried many dead proxies too slowly, above all when they were short of CPU.

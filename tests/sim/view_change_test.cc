@@ -184,7 +184,7 @@ TEST(SessionChange, TwentyThousandRequestsInFlightEachEndExactlyOnce) {
   cluster.trap(to(old_sequencer) && carrying<Votes>());
   std::vector<Trap*> late;
   for (const ReplicaHost& replica : cluster.replicas()) {
-    const auto is_late = [=, last = before.stamped + 100 * (replica.index() + 1)](const Stamp& it) {
+    const auto is_late = [=, last = before.stamped + 60 * (replica.index() + 1)](const Stamp& it) {
       return it.session == before.session.number && it.slot > last;
     };
     late.push_back(&cluster.trap(to(replica) && from(old_sequencer) && carrying<Stamp>(is_late)));
@@ -197,6 +197,7 @@ TEST(SessionChange, TwentyThousandRequestsInFlightEachEndExactlyOnce) {
   cluster.run_for(4ms);  // Less than any client waits before it retries.
   ASSERT_GE(old_sequencer.status().requests_in_flight, kInFlight);
   ASSERT_TRUE(std::ranges::none_of(calls, &Call::ended));
+  ASSERT_TRUE(std::ranges::all_of(late, &Trap::sprung));
 
   old_sequencer.crash();
   cluster.standby().take_over(before.session.number);

@@ -249,6 +249,10 @@ An independent reader, who wrote none of these, read every hunk that changes or 
 | the client's tests no longer run a second time without keep-alives | The library still renews one by one beyond 256 leases, if a principal has no room for groups. | `Window.BusyAnswersCostNoLeaseThatIsRenewedAlone` passes. **With the longest answers, leases lapse at a round trip of 25 ms,** where the deleted mode lapsed only at 40 ms. That is an expected failure again. |
 | `LargeHolder.*` renew through a helper of the tests | They no longer ran the library's own renewals. | One more test does, and none is refused. The order by deadline holds only within a client's queue: with refused groups, the most urgent of 2,001 leases was renewed 1,965th, within the same second. |
 | `two_lost_beside_an_old_release.py` is deleted | Old servers are gone, but two empty disks beside three old ones are not. | `Lift.WaitsForTheOperatorIfTwoDisksAreEmpty…` passes. |
+| `SessionChange.TwentyThousand…` did not change, but batches became compact | Its requests took fewer slots, so two of five replicas no longer missed any stamp (B11). | Each misses some again, and the story checks that. It passes. |
+| the tests of `upgrade finalize` went with versions 1 and 2 | Version 4 needs them (U1). | Its author brought them back, and the sweep must finalize in some seed. |
+
+Compact batches could have left other traps with nothing to catch. So the reader ran 411 stories that trap stamps or large datagrams at versions 3 and 4, and compared which traps sprang. Only that story lost any.
 
 The reader also ran all the client's tests with room for only each client's own groups. Three more failed. One counts plain renewals, and two show a known issue: polls lose turns on a slow path.
 
@@ -257,7 +261,6 @@ The reader also ran all the client's tests with room for only each client's own 
 | change | is it justified, and does it hide a defect? |
 |---|---|
 | CI no longer runs the sweeps, or the tests of real servers, under the address sanitizer | **It could hide one:** a memory error in the code that only real servers run. `make test-long` has them, and nothing runs that by itself. The thread sanitizer still runs real servers. |
-| no test runs an `upgrade finalize` that changes anything, and the sweep has none | Until there is a later cluster version it has nothing to change. Four cases of `beside_release_0_4.py` are skipped for that long. The refusal for a silent server (U1) has no test. |
 | the simulator's plain keepers renew by hand | The load is the same, but no story there runs the library's fall-back. This and the new plans also redraw every pinned seed, so those no longer replay the runs for which they were pinned. |
 | `holders_test.py`: three expected failures pass a flag, and one waits 30 s, and not 5 | N36 allows it. Without a flag those cases fail as before, and no test shows that. |
 | `test_a_stopped_loop_wins_no_lease` waits for the name | The loop still wins the lease, and keeps it for up to two TTLs. The test shows only that it ends. |
@@ -268,6 +271,10 @@ The reader also ran all the client's tests with room for only each client's own 
 | `log_tails.py refused-cordon` wants the name cordoned | It pins a breach of B8's letter, which [no rule avoids](bugs/a-cordon-beyond-the-sync-point.md#an-independent-readers-attempt-to-refute-that). |
 | `StolenProxyKey.MakesNoPrincipalsKey` is deleted | The defect stays, as a stated limit. New tests check that a retirement ends what the thief made. |
 | simulator: a client that borrows a lease reports no belief in its gang | Only one story borrows. The belief was read on the wrong host's clock. |
+| seed 9400154 of the lasting faults is expected to fail | It passed at 8d013286, and a call now takes 37 s. Its author traced that to an open bug. Any other violation still fails, but the test cannot tell if only one of its two seeds is mended. |
+| the rolls under load were shortened after they met their alarm of 300 s | The machine was overloaded, and the alarm is unchanged. But CI no longer raises a limit or resizes after a roll, only after a power cut, and the fleet's roll has no bound of 2 s. Mixed clusters get operators' commands in one roll of three. No trial under load begins at 0.2.0. |
+| `OverloadedFrontend.KeepsHoldersSafe…` and `UrgentFlood.OfSeveralHosts…` keep one bound each only at version 3 | Honest: both versions miss it at other seeds, and each is now a known issue. But at the version that ships, nothing bounds that p99, and the rate may be 15% over. |
+| `beside_release_0_4.py old-commands` runs before `finalize` | That is as long as those commands are promised. `finalized` still runs two of them afterwards. |
 
 ### As strict, or their subject is gone
 
@@ -284,3 +291,7 @@ The reader also ran all the client's tests with room for only each client's own 
 | `silent_spare.py` grants no right before its kill; `ReportSizes` counts no old clients | As strict. No check used the right, and this release's reports have no such count. |
 | `test_jobs.py`'s stalled loop became `test_pools.py` | Stricter: it has a real rival, and must pass. |
 | `tests/run-queue` passes a kind that has no tests | An empty suite still fails. |
+| `OutageOfFullBatches.*`, and every trap of results | Stricter. The old sizes stay at version 3, and version 4 has its own. |
+| `ReadInAGroupOfThree.IsNotRunOnADeposed…` traps reads to the other follower | As strict. That only makes the read reach the deposed leader, as the story meant. |
+| simulator: the lift is checked after a turn, and not at each save | As strict for a saved state. A Sync to a laggard names only a prefix. Stamps are still checked at once. |
+| `spares.py can-roll-back`; the trials' `oldClientIsTold`; `keep_alives_begin` | Gone with 0.3.0's note, 0.2.0's clients and version 1. |

@@ -22,3 +22,6 @@ A disk of another set whose damage hides its birth can cause needless holds.
 It now reads its files again, as any start does.
 
 **Tests.** `tests/faults/repairs.py`. Both cases of a loss, and the one of a rotation, failed before the fix.
+
+**An independent reader** read the fix, ran nothing, and found no wrong hold. Two narrow cases remain. If the hole hides a raise of `max_ttl`, the longer leases after it count as refused, so `shorten-wait` does not know of them.
+And of several configurations beyond the hole only the last is read, so a limit that one lowers and the next raises again is not held at the lower value.

@@ -272,6 +272,8 @@ The reader also ran all the client's tests with room for only each client's own 
 | `StolenProxyKey.MakesNoPrincipalsKey` is deleted | The defect stays, as a stated limit. New tests check that a retirement ends what the thief made. |
 | simulator: a client that borrows a lease reports no belief in its gang | Only one story borrows. The belief was read on the wrong host's clock. |
 | seed 9400154 of the lasting faults is expected to fail | It passed at 8d013286, and a call now takes 37 s. Its author traced that to an open bug. Any other violation still fails, but the test cannot tell if only one of its two seeds is mended. |
+| seed 940003630 likewise | A call takes 17 s, by an open bug that a story forces. So only three of the five seeds that had to pass at 8d013286 still must. Nobody compared how many fresh seeds are slow before and after, so a regression is not ruled out. |
+| `Overload.AFleetSendsLittleMore…` is expected to fail with frontends 95% busy, and not 80% | The workload was changed so that the bug shows again. A control at 60% is new, and must pass. Nothing checks 80% now. |
 | the rolls under load were shortened after they met their alarm of 300 s | The machine was overloaded, and the alarm is unchanged. But CI no longer raises a limit or resizes after a roll, only after a power cut, and the fleet's roll has no bound of 2 s. Mixed clusters get operators' commands in one roll of three. No trial under load begins at 0.2.0. |
 | `OverloadedFrontend.KeepsHoldersSafe…` and `UrgentFlood.OfSeveralHosts…` keep one bound each only at version 3 | Honest: both versions miss it at other seeds, and each is now a known issue. But at the version that ships, nothing bounds that p99, and the rate may be 15% over. |
 | `beside_release_0_4.py old-commands` runs before `finalize` | That is as long as those commands are promised. `finalized` still runs two of them afterwards. |
@@ -295,3 +297,5 @@ The reader also ran all the client's tests with room for only each client's own 
 | `ReadInAGroupOfThree.IsNotRunOnADeposed…` traps reads to the other follower | As strict. That only makes the read reach the deposed leader, as the story meant. |
 | simulator: the lift is checked after a turn, and not at each save | As strict for a saved state. A Sync to a laggard names only a prefix. Stamps are still checked at once. |
 | `spares.py can-roll-back`; the trials' `oldClientIsTold`; `keep_alives_begin` | Gone with 0.3.0's note, 0.2.0's clients and version 1. |
+| `burst-3` must hand over in time | Stricter, but only by the luck of its two seeds: seed 3 is late. Likewise `slow-standby` passes, though 9 of 16 seeds are late. Two new stories force that bug, each with a control. |
+| the tests of flow control, and of the load generator | The credit window was undone, and left those tests as they were. The generator's tests only grew. |

@@ -193,3 +193,4 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [costs-since-3615f92](costs-since-3615f92.md): `peak-loss` and `region` before and after the fixes of release 0.4.0.
 - [counterexamples](counterexamples.md): thirteen executions that broke a draft or a published protocol, and the story that keeps each.
 - [testing-one-release-back](testing-one-release-back.md): which earlier releases the tests run, and what became of the tests beside 0.2.0 and 0.3.0.
+- [a-generator-of-rows](a-generator-of-rows.md): most simulated clients become flat rows; datagrams are most of what is left; why workers fell behind.

@@ -390,6 +390,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [false-alarms-of-lease-time](false-alarms-of-lease-time.md): drained proxies, slow syncs, a blinking link and short pauses delayed every handover.
 - [a-flood-with-no-key](a-flood-with-no-key.md): a stranger's datagrams filled a frontend's socket, and slowed lease time.
 - [an-outage-used-up-a-grace](an-outage-used-up-a-grace.md): an old key's grace ran while nobody could use it.
+- [two-bounds-that-one-seed-hid](two-bounds-that-one-seed-hid.md): an idle client keeps an overload's timeout, and a mixed flood exceeds its rate; both are open.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-/* Reads that bypass the log (docs/reads.md). One read is open at a time, at any sequencer that has
+/* Reads that bypass the log (docs/internals/reads.md). One read is open at a time, at any sequencer that has
  * ever had a session, while writes, elections and one wipe go on. Any vote may arrive at any time.
  *
  * VOTERS, LEARNERS, VIEWS, SLOTS and WIPES bound the search. A log is a decimal number, and each

@@ -1,4 +1,4 @@
-/* Keep-alives (docs/keep-alives.md): one client, one group that the service may forget, and leases
+/* Keep-alives (docs/internals/keep-alives.md): one client, one group that the service may forget, and leases
  * that take turns in its seats. Any keep-alive that was ever sent may arrive at any time, again and
  * again, and so may its answers.
  *

@@ -9,8 +9,8 @@
 namespace tidelock::bench {
 
 // A clock that stands still whenever lease time may have stopped or run slowly, by rule 5 of
-// docs/frontends.md. Only time on this clock can show that a lease has lasted too long. It is
-// built from what the clients saw and the bench did, and takes no server's word.
+// docs/internals/frontends.md. Only time on this clock can show that a lease has lasted too long.
+// It is built from what the clients saw and the bench did, and takes no server's word.
 class ProgressClock {
  public:
   // The clock runs through each tick in which an offered operation completed promptly. A late

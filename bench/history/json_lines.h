@@ -1,4 +1,4 @@
-// The history for other checkers to read. The format is in docs/bench.md.
+// The history for other checkers to read. The format is in docs/internals/bench.md.
 #pragma once
 
 #include <filesystem>

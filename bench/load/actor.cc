@@ -91,7 +91,7 @@ void Actor::acquire_all(Stub offer, Instant now) {
 
 void Actor::renew(Stub offer, Held& held, Instant now) {
   OpenOffers& offers = script_.around.offers;
-  // The client sends this renewal as urgent, by rule 1 of docs/frontends.md.
+  // The client sends this renewal as urgent, by rule 1 of docs/internals/frontends.md.
   const bool due = now >= held.holding->belief().until - held.holding->ttl() * 5 / 6;
   if (due && !offers.is_open(held.last_renewal)) offers.mark_urgent(offer);
   held.last_renewal = offer;

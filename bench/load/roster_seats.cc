@@ -1,5 +1,5 @@
 // The part of Roster that does a Group's work, for leases that renew by themselves.
-// docs/keep-alives.md has the rules.
+// docs/internals/keep-alives.md has the rules.
 #include <algorithm>
 #include <bit>
 

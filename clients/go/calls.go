@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The messages in a datagram, which carry those in messages.go: see docs/protocol.md.
+// The messages in a datagram, which carry those in messages.go: see docs/internals/protocol.md.
 
 type micros uint64
 

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Every message's encoding follows from its type: see docs/protocol.md. A pointer is an optional,
+// Every message's encoding follows from its type: see docs/internals/protocol.md. A pointer is an optional,
 // and an interface is one of the variants that messages.go lists.
 
 // An opaque is 64 bits that look random.

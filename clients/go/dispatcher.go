@@ -16,7 +16,7 @@ const (
 // A dispatcher sends each call to one frontend until the call has an answer that is proven saved.
 // The frontend deals with failovers and with losses behind it, so the dispatcher sends a call again
 // only when the frontend has neither answered nor deferred it in time. The numbered rules are those
-// of docs/protocol.md.
+// of docs/internals/protocol.md.
 //
 // A dispatcher has no socket, goroutine or clock. After any other method its host calls advance, and
 // again at the time which advance returns.

@@ -3,7 +3,7 @@ package tidelock
 import "errors"
 
 // An effect says whether a call has revoked a holder, or spent a handle or a ticket. No release undoes
-// those, so a call's effect only rises. See "Calls of several steps" in docs/protocol.md.
+// those, so a call's effect only rises. See "Calls of several steps" in docs/internals/protocol.md.
 type effect int
 
 const (

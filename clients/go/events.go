@@ -1,7 +1,7 @@
 package tidelock
 
 // Release 0.2.0 knows five kinds of change, and no cordons. So the service says what is newer in those
-// terms, and these functions read it back. See docs/protocol.md.
+// terms, and these functions read it back. See docs/internals/protocol.md.
 
 // withCordon takes the holder that stands for a cordon out of the holders.
 func (n NameInfo) withCordon() NameInfo {

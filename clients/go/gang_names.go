@@ -15,7 +15,7 @@ const (
 	longestName   = 255
 )
 
-// planGang packs names into the parts that docs/gangs.md describes.
+// planGang packs names into the parts that docs/internals/protocol.md describes.
 func planGang(given []string) (digest opaque, parts []gangAdd, err error) {
 	if len(given) == 0 || len(given) > mostMembers {
 		return 0, nil, invalidf("%d names were given; a gang has 1 to %d", len(given), mostMembers)

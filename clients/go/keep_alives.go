@@ -2,7 +2,7 @@ package tidelock
 
 import "time"
 
-// keepAlives are a client's groups, and what those share. docs/keep-alives.md has the rules. Everything
+// keepAlives are a client's groups, and what those share. docs/internals/keep-alives.md has the rules. Everything
 // here, in group.go and in upkeep.go runs inside the session's loop.
 type keepAlives struct {
 	session *session

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The messages of docs/protocol.md. The order of fields and of alternatives is the wire format.
+// The messages of docs/internals/protocol.md. The order of fields and of alternatives is the wire format.
 // Those that callers see are in types.go, and those that a datagram holds are in calls.go.
 
 type (

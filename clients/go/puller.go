@@ -14,7 +14,7 @@ const (
 )
 
 // A puller is the receiving end of a stream. It keeps one pull out for the rest of the stream and one
-// for each range that was lost, and gives the pieces back in order. docs/protocol.md has its rules.
+// for each range that was lost, and gives the pieces back in order. docs/internals/protocol.md has its rules.
 type puller struct {
 	position      string           // Of the last piece taken.
 	gaps          []*gap           // In order.

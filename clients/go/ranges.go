@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The messages and records of streams: see docs/protocol.md.
+// The messages and records of streams: see docs/internals/protocol.md.
 type (
 	readRange struct {
 		Subject              uint8

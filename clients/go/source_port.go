@@ -10,7 +10,7 @@ const probeInterval = 150 * time.Millisecond
 
 // A load balancer keeps a source port with one backend, even a dead one. So after a silence a connection
 // probes from a spare port, and moves there if only that one is answered. See "Source ports" in
-// docs/protocol.md.
+// docs/internals/protocol.md.
 type sourcePort struct {
 	socket, spare *net.UDPConn
 	spareAnswered bool

@@ -25,7 +25,7 @@ const (
 )
 
 // A window lets out one batch of an identity's ordinary requests at a time, so the slower the service
-// is, the less its clients send. Urgent requests leave at once. See rules 8 to 11 in docs/protocol.md.
+// is, the less its clients send. Urgent requests leave at once. See rules 8 to 11 in docs/internals/protocol.md.
 type window struct {
 	urgent     urgentQueue // These two have the tasks that wait.
 	ordinary   linked.List

@@ -1,4 +1,4 @@
-// Tidelock's client API. docs/use.md is the guide.
+// Tidelock's client API. docs/cpp.md is the guide.
 //
 //   tidelock::Client client({.config_file = "tidelock.toml"});
 //   auto lease = client.acquire("machine/7", {.ttl = 10s, .wait = 1min}).wait();

@@ -27,8 +27,8 @@ class ClientSocket {
 
   // A load balancer keeps a source port with one backend, even a dead one. So after a silence the
   // client probes from a spare port, and moves there if only that one is answered. See "Source
-  // ports" in docs/protocol.md. Call this before each send, unless the frontends are reached
-  // directly.
+  // ports" in docs/internals/protocol.md. Call this before each send, unless the frontends are
+  // reached directly.
   void seek_working_port(const net::Address& to, const seal::ClientChannel& channel, Instant now);
   void on_datagram(bool has_messages);
 

@@ -16,10 +16,10 @@
 namespace tidelock::client {
 
 // Decides which of the clients that share a connection may make calls (rule 13 of
-// docs/protocol.md). An open call costs both sides a copy and a deferral five times a second, and a
-// Resolve when it times out. A request that waits in its client costs nothing. So the connection
-// keeps only as many calls open as keep the service busy, and the other clients wait in line.
-// See journal/overload-ends-by-itself.md.
+// docs/internals/protocol.md). An open call costs both sides a copy and a deferral five times a
+// second, and a Resolve when it times out. A request that waits in its client costs nothing. So the
+// connection keeps only as many calls open as keep the service busy, and the other clients wait in
+// line. See journal/overload-ends-by-itself.md.
 class Admission {
   using Unlinks = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
   using ListHook = boost::intrusive::list_base_hook<Unlinks>;

@@ -1,5 +1,5 @@
 // The part of Client that sets a backlog aside, so that new requests do not wait for the whole
-// fleet's backlog after an outage or a burst (rules 13 and 14 of docs/protocol.md).
+// fleet's backlog after an outage or a burst (rules 13 and 14 of docs/internals/protocol.md).
 #include <algorithm>
 #include <tuple>
 #include <utility>

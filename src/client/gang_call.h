@@ -1,4 +1,4 @@
-// The client's side of gangs. docs/gangs.md has the rules.
+// The client's side of gangs. docs/internals/protocol.md has the rules.
 #pragma once
 
 #include <functional>

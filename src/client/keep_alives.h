@@ -1,5 +1,5 @@
-// Keeps a client's leases and places in line alive, many with one request. docs/keep-alives.md has
-// the rules.
+// Keeps a client's leases and places in line alive, many with one request.
+// docs/internals/keep-alives.md has the rules.
 #pragma once
 
 #include <array>

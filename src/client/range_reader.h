@@ -1,4 +1,5 @@
-// The client's side of streams. docs/streams.md has the design, and docs/protocol.md the rules.
+// The client's side of streams. docs/internals/streams.md has the design, and
+// docs/internals/protocol.md the rules.
 #pragma once
 
 #include <absl/container/btree_map.h>

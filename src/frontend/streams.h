@@ -50,10 +50,11 @@ struct Watcher {
   Bytes backfilled;                 // That piece, until it pulls again.
 };
 
-// A frontend's part in streams (docs/streams.md). It answers the pulls for recent changes from its
-// ChangeFeed, and pushes new changes to the watchers that have caught up. It passes all other pulls
-// to a follower. A client that it refuses, or does not answer, makes an ordinary read. That finds
-// another frontend, or says what is wrong. Reads may be logged, so it refuses few watchers at once.
+// A frontend's part in streams (docs/internals/streams.md). It answers the pulls for recent changes
+// from its ChangeFeed, and pushes new changes to the watchers that have caught up. It passes all
+// other pulls to a follower. A client that it refuses, or does not answer, makes an ordinary read.
+// That finds another frontend, or says what is wrong. Reads may be logged, so it refuses few
+// watchers at once.
 class Streams {
  public:
   Streams(const nopaxos::Settings& settings, Uplink& uplink, Outlet& outlet, Entropy entropy)

@@ -7,7 +7,7 @@
 namespace tidelock::gateway {
 namespace {
 
-constexpr Duration kShortestPollGap = 200ms;  // As "Waiting" in docs/protocol.md says.
+constexpr Duration kShortestPollGap = 200ms;  // As "Waiting" in docs/internals/protocol.md says.
 
 }  // namespace
 

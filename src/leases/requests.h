@@ -311,7 +311,7 @@ struct Goodbye {
 };
 
 // KeptAlive. Renews some of a client's leases, and shows that some of its waiters are alive. It
-// names them by their seats in one of the client's groups. See docs/keep-alives.md.
+// names them by their seats in one of the client's groups. See docs/internals/keep-alives.md.
 //
 // It takes effect at most once, and never after a later one for its group. It needs no write
 // number and no room for a result, so the client's other requests cannot hold it back.

@@ -1,5 +1,5 @@
 // What a stream carries: the records in a Piece, their positions, and the queries that only
-// frontends make. See docs/streams.md.
+// frontends make. See docs/internals/streams.md.
 #pragma once
 
 #include <cstddef>

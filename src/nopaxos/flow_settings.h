@@ -8,8 +8,8 @@
 
 namespace tidelock::nopaxos {
 
-// The numbers of flow control (docs/frontends.md). None affects safety, and the simulator draws
-// them from its seed. Amounts of work are in units of cost, in which a renewal costs 1.
+// The numbers of flow control (docs/internals/frontends.md). None affects safety, and the simulator
+// draws them from its seed. Amounts of work are in units of cost, in which a renewal costs 1.
 struct FlowSettings {
   // ---- At each frontend, for each priority
 

@@ -1,5 +1,5 @@
 // What all servers must agree on: the cluster's version, its members and its limits. It is an entry
-// in the log, so every replica changes over at the same slot. See docs/upgrades.md.
+// in the log, so every replica changes over at the same slot. See docs/internals/replication.md.
 #pragma once
 
 #include <cstddef>

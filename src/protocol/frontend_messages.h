@@ -1,5 +1,6 @@
 // What frontends and sequencers say to each other. None of it affects safety: to the protocol, a
-// frontend is a part of the network, which may lose, repeat and delay. See docs/frontends.md.
+// frontend is a part of the network, which may lose, repeat and delay. See
+// docs/internals/frontends.md.
 #pragma once
 
 #include <algorithm>

@@ -5,7 +5,7 @@
 namespace tidelock::nopaxos {
 
 // How much of its bound a replica's journal takes, in bytes. Only a snapshot frees any of it.
-// docs/storage.md describes the backpressure that follows from it.
+// docs/internals/storage.md describes the backpressure that follows from it.
 struct JournalSpace {
   std::uint64_t used = 0;
   std::uint64_t bound = 0;

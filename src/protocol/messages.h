@@ -1,5 +1,6 @@
 // What replicas and sequencers say to each other. Each message is one datagram, and any of them
-// may be lost, repeated, reordered or replayed much later. docs/replication.md tells the story.
+// may be lost, repeated, reordered or replayed much later. docs/internals/replication.md tells the
+// story.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// Reads that bypass the log. See docs/reads.md.
+// Reads that bypass the log. See docs/internals/reads.md.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,5 @@
-// Why the group changed its view or its session. docs/replication.md explains each reason.
+// Why the group changed its view or its session. docs/internals/replication.md explains each
+// reason.
 #pragma once
 
 #include <array>

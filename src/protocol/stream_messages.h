@@ -1,6 +1,6 @@
 // The messages of streams. One request draws many datagrams, and none
 // passes through the log. Only the state machine and the frontends look into queries and pieces.
-// See docs/streams.md.
+// See docs/internals/streams.md.
 //
 //   client  -- Pull -->   frontend  -- Fetch -->   sequencer  -- FetchRequest -->  follower
 //           <- Pulled --            <- Fetched --             <- FetchResult --

@@ -1,4 +1,5 @@
-// The derivations that both ends of a handshake make. docs/security.md gives the whole exchange.
+// The derivations that both ends of a handshake make. docs/internals/cryptography.md gives the
+// whole exchange.
 #pragma once
 
 #include <cstddef>

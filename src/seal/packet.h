@@ -17,7 +17,7 @@
 namespace tidelock::seal {
 
 // Covers these layouts and the encoding of every message inside them. Every change to either
-// raises it, here, in the Go client, and in docs/protocol.md.
+// raises it, here, in the Go client, and in docs/internals/protocol.md.
 inline constexpr std::uint8_t kVersion = 5;
 // Version 6 of the client protocol only adds messages for clients, so its prefixes still say 5.
 // Its clients put this in the top byte of their hellos' ids and their counters. Clients of version

@@ -8,8 +8,9 @@
 
 namespace tidelock::nopaxos {
 
-// The sequencer's part in streams (docs/streams.md). It passes the frontends' fetches to one
-// follower, and the pieces back. It repeats nothing: whoever pulls asks again for what was lost.
+// The sequencer's part in streams (docs/internals/streams.md). It passes the frontends' fetches to
+// one follower, and the pieces back. It repeats nothing: whoever pulls asks again for what was
+// lost.
 class FetchPath {
  public:
   FetchPath(const Settings& settings, SessionNumber session, Network& network, FrontendLinks& links,

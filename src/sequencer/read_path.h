@@ -13,7 +13,8 @@ namespace tidelock::nopaxos {
 
 // Takes the reads out of the frontends' requests, and has a follower run them on its saved state.
 // A result leaves once a quorum has confirmed the view after the read came. Whatever cannot be done
-// this way goes through the log. docs/reads.md has the rules, and spec/reads.pml is the model.
+// this way goes through the log. docs/internals/reads.md has the rules, and spec/reads.pml is the
+// model.
 class ReadPath {
  public:
   // What the stamper is doing.

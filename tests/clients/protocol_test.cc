@@ -1,4 +1,4 @@
-// The test vectors in docs/protocol.md, which the Go and Python clients check too.
+// The test vectors in docs/internals/protocol.md, which the Go and Python clients check too.
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-"""A sealed connection that keeps none of a client's rules, for floods. docs/protocol.md has the format."""
+"""A sealed connection that keeps none of a client's rules, for floods. docs/internals/protocol.md has the format."""
 import base64
 import hmac
 import socket

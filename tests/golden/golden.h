@@ -45,7 +45,7 @@ inline void expect_as_recorded(const std::string& file, const std::string& text)
     std::getline(theirs, released);
     std::getline(ours, now);
     ASSERT_EQ(released, now) << GOLDEN_FILES "/" << file << ":" << number
-                             << ": that release would disagree; see docs/formats.md";
+                             << ": that release would disagree; see docs/internals/formats.md";
   }
 }
 

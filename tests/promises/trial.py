@@ -35,7 +35,7 @@ class Trial:
         self.events.append({"op": op, "sent": sent or now(), "ended": now(), **fields})
 
     def expect(self, check, holds, otherwise):
-        """A verdict that needs no history, under its name in docs/promises.md."""
+        """A verdict that needs no history, under its name in docs/internals/promises.md."""
         self.verdicts[check] = self.verdicts.get(check) or (None if holds else " ".join(otherwise.split()))
         return holds
 

@@ -1,4 +1,4 @@
-// No-ops that the leader does not wait for. The numbers are those of docs/simulator.md.
+// No-ops that the leader does not wait for. The numbers are those of journal/counterexamples.md.
 #include "sim/story.h"
 
 namespace tidelock::sim {

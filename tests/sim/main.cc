@@ -62,7 +62,7 @@ int main(int argc, char** argv) {
   CLI::App app("Runs Tidelock in a simulated world. A seed and a commit replay a run exactly.");
   auto* one = app.add_option("--seed", seed, "Replay this seed");
   // Off, since it prints every event. Use it to read a failing seed. It has no measured gain, and
-  // no journal entry; nor have --fleets and --probes. See docs/simulator.md.
+  // no journal entry; nor have --fleets and --probes. See docs/internals/simulator.md.
   app.add_flag("--trace", trace, "Print every packet, write and fault")->needs(one);
   auto* many = app.add_option("--seeds", range, "Run the seeds from A to B")->type_name("A..B");
   many->excludes(one);

@@ -1,4 +1,5 @@
-// Replicas that come back with less than they had. The numbers are those of docs/simulator.md.
+// Replicas that come back with less than they had. The numbers are those of
+// journal/counterexamples.md.
 #include <gmock/gmock.h>
 
 #include "sim/story.h"

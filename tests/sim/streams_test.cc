@@ -1,4 +1,4 @@
-// Streams and mirrors (docs/streams.md). The Chronicle judges all that they show.
+// Streams and mirrors (docs/internals/streams.md). The Chronicle judges all that they show.
 #include "leases/versions.h"
 #include "sim/story.h"
 

@@ -1,4 +1,4 @@
-// From one leader, or sequencer, to the next. The numbers are those of docs/simulator.md.
+// From one leader, or sequencer, to the next. The numbers are those of journal/counterexamples.md.
 #include <set>
 
 #include "sim/story.h"

@@ -1,4 +1,4 @@
-"""What belongs to a block, and what the gate lets it do. clients/README.md has the contract."""
+"""What belongs to a block, and what the gate lets it do. docs/python.md has the contract."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-// Reading ranges of names and of changes, as Pieces. See docs/streams.md.
+// Reading ranges of names and of changes, as Pieces. See docs/internals/streams.md.
 #pragma once
 
 #include "leases/machine/state.h"

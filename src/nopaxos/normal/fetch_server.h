@@ -11,9 +11,10 @@
 
 namespace tidelock::nopaxos {
 
-// A follower's part in streams (docs/streams.md): it runs fetches on its saved state. Those of the
-// frontends run at once, however far behind that state is. For the rest, the callers' keys take
-// turns. Each waits until all that was saved before it has been executed, so the log comes first.
+// A follower's part in streams (docs/internals/streams.md): it runs fetches on its saved state.
+// Those of the frontends run at once, however far behind that state is. For the rest, the callers'
+// keys take turns. Each waits until all that was saved before it has been executed, so the log
+// comes first.
 class FetchServer {
  public:
   FetchServer(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}

@@ -9,8 +9,8 @@
 
 namespace tidelock::nopaxos {
 
-// A replica's part in the reads that bypass the log (docs/reads.md). Every replica confirms its
-// view to the sequencer, and one follower runs the reads on its saved state.
+// A replica's part in the reads that bypass the log (docs/internals/reads.md). Every replica
+// confirms its view to the sequencer, and one follower runs the reads on its saved state.
 class ReadServer {
  public:
   ReadServer(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}

@@ -1,5 +1,5 @@
 // How a disk counts after a reboot, when too few replicas are up to verify it in the usual way.
-// spec/stops.pml is the model, and docs/replication.md has the rules.
+// spec/stops.pml is the model, and docs/internals/replication.md has the rules.
 #include "nopaxos/replica/replica.h"
 
 namespace tidelock::nopaxos {

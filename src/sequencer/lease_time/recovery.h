@@ -16,8 +16,8 @@ class Recovery {
   static constexpr Duration kLongest = 10s;
   static constexpr Duration kLongestLap = 1800ms;  // A client has then tried every address.
 
-  // For a search that passes `dead` addresses (rule 6 of docs/protocol.md). It takes one more step
-  // to arrive, and its frontend needs another to notice that it is late.
+  // For a search that passes `dead` addresses (rule 6 of docs/internals/protocol.md). It takes one
+  // more step to arrive, and its frontend needs another to notice that it is late.
   [[nodiscard]] static Duration time_to_search(std::size_t dead) {
     return std::min<Duration>((dead + 2) * kMaxDeferral, kLongestLap);
   }

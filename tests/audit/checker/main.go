@@ -43,7 +43,7 @@ func main() {
 	os.Exit(status)
 }
 
-// The name in brackets is the one that docs/promises.md gives the check.
+// The name in brackets is the one that docs/internals/promises.md gives the check.
 func (p promise) String() string {
 	function := runtime.FuncForPC(reflect.ValueOf(p.check).Pointer()).Name()
 	return fmt.Sprintf("%s [%s]", p.name, strings.TrimPrefix(function, "main."))

@@ -1,5 +1,6 @@
 // The simulator's second kind of run: a fleet on machines of finite capacity, and one scenario. It
-// is judged by what the clients see, and by the views that begin. docs/simulator.md has the rules.
+// is judged by what the clients see, and by the views that begin. docs/internals/simulator.md has
+// the rules.
 #pragma once
 
 #include <map>

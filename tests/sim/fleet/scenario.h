@@ -9,7 +9,7 @@ namespace tidelock::sim {
 
 class FleetRun;
 
-// Something that a fleet must live through. docs/simulator.md lists them.
+// Something that a fleet must live through. docs/internals/simulator.md lists them.
 struct Scenario {
   std::string_view name;
   void (*run)(FleetRun&);

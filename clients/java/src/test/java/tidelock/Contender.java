@@ -101,7 +101,7 @@ final class Contender {
     }
   }
 
-  /** CLOCK_MONOTONIC_RAW - CLOCK_MONOTONIC + CLOCK_BOOTTIME, as docs/protocol.md says. */
+  /** CLOCK_MONOTONIC_RAW - CLOCK_MONOTONIC + CLOCK_BOOTTIME, as docs/internals/protocol.md says. */
   private static long now() {
     while (true) {
       long raw = read(4);

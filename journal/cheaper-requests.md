@@ -16,7 +16,7 @@ GLIBC_TUNABLES=glibc.malloc.hugetlb=1 build/replay_costs /var/tmp/churn/tidelock
 
 Our log had 3.7 million requests in its last ten seconds, 19 to a slot, over 5.5 million leases. Acquires were 41%, releases 26% and keep-alives 33%. Every build below gave the same hash.
 
-On a busy machine, runs of one build differ by a fifth. For changes that only prefetch, we therefore built all the variants into one program, which drew one at random for every 32 slots.
+On a busy machine, runs of one build differ by a fifth. No change here alters a result, so we built all the variants into one program, which drew one at random for every 32 slots.
 Then the ratios repeat to within about 1%, even at a load of 90 on 32 cores.
 
 ## Where the time went
@@ -40,7 +40,7 @@ A keep-alive overlapped the cache misses of its own seats. But most name only on
 
 | change | time of the whole replay | |
 |---|---|---|
-| a refusal on the short path (37c7b0e6) | BUSY | kept |
+| a refusal on the short path (37c7b0e6) | -10, -10, -9% | kept |
 | seats of groups up to 16 fetched for the whole batch (eea6f616) | -8, -7, -7% | kept |
 | fetching the client's last stored reply, whose block the next one reuses (d991f3b3) | -2.6, -1.6, -1.9% | kept |
 | fetching a released lease's value, for the same reason (d991f3b3) | -1.3, -1.4% | kept |
@@ -50,7 +50,24 @@ A keep-alive overlapped the cache misses of its own seats. But most name only on
 | sending the short writes' prefetches through the burst too | +0.8, +0.5% | |
 | fetching an index's second line only if the home is within two entries of it | +3.5, +3.8, +4.6% | we had guessed that fewer lines would win |
 
-TOTAL
+The four that we kept multiply to 19% off.
+
+## In a cluster
+
+`region-churn` offers about 985,000 operations a second. The two commits ran in turn on 32 virtual AMD EPYC cores, with the same load generator. c5e601ed also has [compact batches](cluster-version-4.md), whose gain was not timed apart.
+The machine's host took less of its time with each run, so compare neighbours.
+
+| commit | time taken by the host | completed a second | p99 | never completed | busiest execution thread | busiest replica's loop | server CPU an operation |
+|---|---|---|---|---|---|---|---|
+| 8d013286 | 6.9% | 596,000 | 35 s | 6.4 million | 93% | 54% | 21.2 µs |
+| c5e601ed | 11.6% | 704,000 | 33 s | 5.0 million | 92% | 44% | 16.7 µs |
+| 8d013286 | 2.4% | 710,000 | 33 s | 4.7 million | 98% | 65% | 17.5 µs |
+| c5e601ed | 1.0% | 864,000 | 31 s | 2.5 million | 97% | 57% | 14.9 µs |
+| 8d013286 | 0.5% | 692,000 | 33 s | 5.2 million | 98% | 67% | 18.0 µs |
+| c5e601ed | 0.03% | 984,000 | 1.4 s | none | 96% | 66% | 13.9 µs |
+
+No run had a wrong answer or lost a lease. The group now just keeps up on a quiet machine, and collapses if it loses 1% of its time. Execution is still the stage that is full.
+The sequencer's loop and the frontends show 78 to 100% too, but they spin while they wait, so that says little.
 
 ## What is left
 

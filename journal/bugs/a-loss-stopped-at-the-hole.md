@@ -23,5 +23,5 @@ It now reads its files again, as any start does.
 
 **Tests.** `tests/faults/repairs.py`. Both cases of a loss, and the one of a rotation, failed before the fix.
 
-**An independent reader** read the fix, ran nothing, and found no wrong hold. Two narrow cases remain. If the hole hides a raise of `max_ttl`, the longer leases after it count as refused, so `shorten-wait` does not know of them.
-And of several configurations beyond the hole only the last is read, so a limit that one lowers and the next raises again is not held at the lower value.
+**An independent reader** read the fix, ran nothing, and found no wrong hold. The reader found two narrow cases. If the hole hid a raise of `max_ttl`, the longer leases after it counted as refused, so `shorten-wait` did not know of them. Now any TTL beyond a hole counts.
+The other remains. Of several configurations beyond the hole only the last is read, so a limit that one lowers and the next raises again is not held at the lower value.

@@ -147,9 +147,12 @@ def start_over(place: str) -> None:
 
 def second_set_rolled_back() -> None:
     """Release 0.4.0 replays the start of a log that had no founder, and so keeps the first key ended and the wait."""
-    released, site = program_of("0.4.0"), Site(max_ttl="2s")
+    released = program_of("0.4.0")
+    site = Site(max_ttl="2s", program=released)  # Disks under this release's keys would be of version 4.
     for machine in site.servers():
         machine.lose_power()
+    for machine in [*site.servers(), site.desk]:
+        machine.program = BINARY
     for machine in site.replicas:
         machine.lose_disk()
         shell(f"rm {machine.folder}/*.disks-of-*")

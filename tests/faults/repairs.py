@@ -110,6 +110,35 @@ def loss(beside_an_older_disk: bool) -> None:
             f"the cordon is kept: {cordoned}; the revoked key works: {revived}; the wait is below a known lease: {shortened}")
 
 
+def loss_after_a_raise() -> None:
+    """The hole hides a raise of max_ttl, and a lease that needed it comes afterwards."""
+    site = Site(max_ttl="10m")
+    desk, (hurt, *emptied) = site.desk, site.replicas
+
+    def write(name: str) -> tuple[Path, int]:
+        desk.must("acquire", name, "--ttl", "1s")
+        return need(within(20, lambda: places_of(hurt, name)), f"the disk lacks {name}")[0]
+
+    file, start_of_hole = write("before-the-raise")
+    desk.must("set-limit", "max_ttl", "1h")
+    same_file, end_of_hole = write("after-the-raise")
+    need(file == same_file, "the journal went on in another file")
+    desk.must("set-principal", "default", "--max-ttl", "1h")
+    desk.must("acquire", "long", "--ttl", "1h")
+    write("last-entry")
+    cut_power(site)
+    with file.open("r+b") as journal:
+        journal.seek(start_of_hole)
+        journal.write(b"#" * (end_of_hole - start_of_hole))
+    for machine in emptied:
+        machine.lose_disk()
+    start(site.servers())
+    need(hurt.says("repairing the disk"), "no repair began")
+    site.accept_loss()
+    refused = desk.cli("shorten-wait", "--longest-ttl", "30m")
+    verdict(refused.returncode != 0 and "3600000 ms" in refused.stderr, f"shorten-wait said: {refused.stdout} {refused.stderr}")
+
+
 def rotation() -> None:
     """The cluster key is rotated, and the old one retired, while a damaged replica waits for the entry that it lacks."""
     site = Site(replicas=5)
@@ -148,4 +177,4 @@ def twice() -> None:
 
 
 {"lift": lift, "loss": lambda: loss(False), "loss-beside-an-older-disk": lambda: loss(True), "rotation": rotation,
- "twice": twice}[sys.argv[1]]()
+ "loss-after-a-raise": loss_after_a_raise, "twice": twice}[sys.argv[1]]()

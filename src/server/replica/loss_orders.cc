@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "leases/validation.h"
 #include "protocol/parsed_batch.h"
 #include "server/process/log.h"
 #include "storage/checksum.h"
@@ -153,24 +154,23 @@ void LossOrders::read_beyond_damage(Instant now) {
 // A leader may have answered the entries that this replica has only logged.
 leases::Millis LossOrders::longest_known_ttl(Instant now) const {
   leases::Millis longest = machine_.longest_ttl();
-  leases::Millis ceiling =
+  const leases::Millis ceiling =
       leases::logged_limits(replica_.config()).value_or(machine_.limits()).highest_max_ttl();
   const nopaxos::ReplicaStatus status = replica_.status();
-  const auto note = [&](const nopaxos::Request& request) {
-    longest = std::max(longest, machine_.ttl_asked_by(request.body, ceiling));
+  const auto note = [&](const nopaxos::Entry& entry, leases::Millis allowed) {
+    for_each_request(entry, [&](const nopaxos::Request& request) {
+      longest = std::max(longest, machine_.ttl_asked_by(request.body, allowed));
+    });
   };
+  // A hole may hide a raise of max_ttl, so any TTL beyond it may have been granted.
   for (const nopaxos::Entry* entry : repair_.readable_after(status.end, now)) {
-    const nopaxos::ClusterConfig* config = config_in(*entry);
-    if (const auto limits = config != nullptr ? leases::logged_limits(*config) : std::nullopt) {
-      ceiling = std::max(ceiling, limits->highest_max_ttl());
-    }
-    for_each_request(*entry, note);
+    note(*entry, leases::kWidestLimits.max_ttl);
   }
   for (Slot slot = applied(status).next(); slot <= status.end; ++slot) {
     const nopaxos::LoggedEntry* logged = replica_.logged(slot);
     // It is on disk only, so the state machine is far behind.
     if (logged == nullptr) return std::max(longest, ceiling);
-    for_each_request(logged->entry, note);
+    note(logged->entry, ceiling);
   }
   return longest;
 }

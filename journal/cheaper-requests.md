@@ -69,6 +69,19 @@ The machine's host took less of its time with each run, so compare neighbours.
 No run had a wrong answer or lost a lease. The group now just keeps up on a quiet machine, and collapses if it loses 1% of its time. Execution is still the stage that is full.
 The sequencer's loop and the frontends show 78 to 100% too, but they spin while they wait, so that says little.
 
+`region` and `region-zone` ran in the same way. They are mostly plain renewals, so their gain is probably that of compact batches. The host took more from two of the old runs.
+
+| commit | time taken by the host | `region`: p50; p99, ms | `region-zone`: slow, s | its stall; p99, ms |
+|---|---|---|---|---|
+| 8d013286 | 0.6% | 7.4; 23.3 | 20.0 | 39; 43 |
+| c5e601ed | 0.2% | 5.1; 9.5 | 6.7 | 46; 114 |
+| 8d013286 | 1.8% | 8.6; 39.1 | 25.9 | 43; 149 |
+| c5e601ed | 0.1% | 5.1; 10.0 | 6.7 | 119; 62 |
+| 8d013286 | 0.03% | 6.0; 12.7 | 11.9 | 60; 39 |
+| c5e601ed | 0.2% | 5.1; 10.5 | 7.2 | 64; 54 |
+
+So a lost zone is slow for less time, but its p99 was higher than in the two quieter old runs. The generator was itself 14 to 77 ms late in the new runs. We have not traced that.
+
 ## What is left
 
 A request misses the cache about twelve times, and a miss costs [10 to 25 ns](execution-cost.md#what-a-prefetch-costs) even when they overlap. So one thread's floor for this mix is 120 to 300 ns, and prefetching is now 28% of the time.

@@ -36,3 +36,6 @@ A cluster of 0.2.0 cannot be lifted under load in a trial, since no client is se
 
 **What the new cases found.** Beside servers of 0.2.0, `set-limit` waited ten seconds and blamed a missing majority.
 It looked for the cluster's version in the leader's report, and those servers' reports show only their release.
+
+**Both rolls failed once beside other tests.** The sanitized simulators had just begun on all cores, and the two clusters lost service in the same seconds, one for 4.7 s.
+Their logs show execution threads that took about a second for a turn, with prompt syncs. Some holders stopped being safe. No lease expired, and every check of answers held. `tests/run` keeps these stages apart.

@@ -69,8 +69,8 @@ gives each frontend a thread when it takes over. That has not been measured eith
 
 ## When not to spin
 
-- **A CPU quota.** A container with two cores' worth of quota on a large host saw all its cores, spun, and would be throttled for it. `granted_cores` now reads the quota.
-  The number of frontends ignores the quota, since a restart with half as many slows lease time for 30 s.
+- **A CPU quota.** A container with two cores' worth of quota on a large host saw all its cores, spun, and would be throttled for it. `usable_cores` now reads the quota, from either version of cgroups.
+  The number of frontends at first ignored it, since a restart with half as many slowed lease time for 30 s. A heartbeat has since come to say how many frontends its process has, so every number of threads follows the quota.
 - **A busy machine.** A spinning thread yields, and a thread that yields to a busy one waits for a whole time slice. After a round of over
   500 us, a lightly loaded thread now sleeps for its next 100 ms, and for twice as long each time that this recurs, up to 10 s.
 - **Frequent requests.** A replica spins for up to 1 ms while it waits for its disk, unless it is busy. It used to judge that by the length of its waits, so with a linger of 500 us

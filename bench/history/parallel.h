@@ -9,8 +9,8 @@
 #include <span>
 #include <vector>
 
+#include "base/cores.h"
 #include "bench/history/shelves.h"
-#include "net/cores.h"
 
 namespace tidelock::bench {
 
@@ -40,7 +40,7 @@ void digest_shelves(std::span<const Shelf> shelves, Folding folding, auto digest
       folded.notify_all();
     }
   };
-  std::vector<std::future<void>> threads(std::min(net::usable_cores(), shelves.size()));
+  std::vector<std::future<void>> threads(std::min(usable_cores(), shelves.size()));
   for (auto& thread : threads) thread = std::async(std::launch::async, work);
   threads.clear();
   if (failure) std::rethrow_exception(failure);

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "net/cores.h"
+#include "base/cores.h"
 #include "net/poller.h"
 
 namespace tidelock::bench {
@@ -112,7 +112,7 @@ std::uint32_t count_workers(const Plan& plan, Share machine) {
   wanted = std::ceil(std::max(wanted, sockets / kSocketsPerWorker));
   const bool spins = beat_for(workload, machine) == 0ns;
   const double affordable =
-      std::floor(static_cast<double>(net::usable_cores()) *
+      std::floor(static_cast<double>(usable_cores()) *
                  (spins && net::has_cores_to_spin() ? kShareForSpinning : kShareOfCores));
   const double chosen =
       plan.workers
@@ -124,7 +124,7 @@ std::uint32_t count_workers(const Plan& plan, Share machine) {
 
 std::uint32_t count_own_cores(const Plan& plan) {
   if (!net::has_cores_to_spin() || beat_for(plan.workload, {}) == 0ns) return 0;
-  const auto cores = static_cast<double>(net::usable_cores());
+  const auto cores = static_cast<double>(usable_cores());
   double wanted = 0;
   for (const Population& each : plan.workload.populations) {
     wanted += workers_for(plan.workload, each);

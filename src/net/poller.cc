@@ -8,8 +8,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/cores.h"
 #include "net/clock.h"
-#include "net/cores.h"
 #include "net/faults.h"
 
 namespace tidelock::net {
@@ -116,7 +116,7 @@ void Poller::doze_until(Instant deadline, const Waker& waker) const {
 }
 
 bool has_cores_to_spin() {
-  thread_local const bool has = granted_cores() >= kCoresToSpin;
+  thread_local const bool has = usable_cores() >= kCoresToSpin;
   return has;
 }
 

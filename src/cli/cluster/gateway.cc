@@ -1,12 +1,12 @@
 #include "gateway/gateway.h"
 
+#include "base/cores.h"
 #include "base/error.h"
 #include "cli/cluster/daemon.h"
 #include "cli/cluster/frontend_follower.h"
 #include "cli/cluster/listen_flags.h"
 #include "cli/cluster/stop_signals.h"
 #include "cli/flags.h"
-#include "net/cores.h"
 #include "server/process/log.h"
 
 namespace tidelock::cli {
@@ -14,7 +14,7 @@ namespace {
 
 struct ServeGateway {
   ListenFlags listen{gateway::kUsualAddress};
-  gateway::Gateway::Options chosen{.threads = std::min<std::size_t>(net::usable_cores(), 4)};
+  gateway::Gateway::Options chosen{.threads = std::min<std::size_t>(usable_cores(), 4)};
   Millis timeout = std::chrono::floor<Millis>(chosen.client.retry_for);
   std::string zone;
 

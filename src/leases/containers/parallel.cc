@@ -1,7 +1,5 @@
 #include "leases/containers/parallel.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <atomic>
 #include <system_error>
@@ -9,17 +7,12 @@
 #include <vector>
 
 #include "base/background_thread.h"
+#include "base/cores.h"
 
 namespace tidelock::leases {
 namespace {
 
 constexpr std::size_t kMostThreads = 16;  // More would only wait for memory.
-
-std::size_t usable_cores() {
-  cpu_set_t cores;
-  if (::sched_getaffinity(0, sizeof cores, &cores) != 0) return std::thread::hardware_concurrency();
-  return CPU_COUNT(&cores);
-}
 
 }  // namespace
 

@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "base/cores.h"
 #include "net/clock.h"
-#include "net/cores.h"
 
 namespace tidelock::server {
 namespace {
@@ -13,7 +13,7 @@ std::size_t count_frontends(const config::Config& config) {
   constexpr std::size_t kMostByDefault = 10;
   if (config.frontend_threads > 0) return config.frontend_threads;
   if (!config.proxies.empty()) return 1;  // Only for clients that can reach no proxy.
-  const std::size_t cores = net::usable_cores();
+  const std::size_t cores = usable_cores();
   return std::clamp<std::size_t>(cores / 4 + cores / 16, 1, kMostByDefault);
 }
 

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/background_thread.h"
-#include "net/cores.h"
+#include "base/cores.h"
 
 namespace tidelock::storage {
 namespace {
@@ -30,7 +30,7 @@ void ReadThreads::submit(std::packaged_task<void()> reads) {
   const bool all_busy = ++unfinished_ > threads_.size();
   lock.unlock();
   changed_.notify_one();
-  if (!all_busy || threads_.size() >= std::min(kMostReadThreads, net::usable_cores())) return;
+  if (!all_busy || threads_.size() >= std::min(kMostReadThreads, usable_cores())) return;
   threads_.push_back(start_background_thread([this] { run(); }));
   ::pthread_setname_np(threads_.back().native_handle(), "reader");
 }

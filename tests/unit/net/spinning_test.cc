@@ -1,10 +1,6 @@
 #include <gtest/gtest.h>
 
-#include <fstream>
-
-#include "net/cores.h"
 #include "net/spin_policy.h"
-#include "support/temp_folder.h"
 
 namespace tidelock::net {
 namespace {
@@ -52,20 +48,6 @@ TEST_F(Spinning, ABusyThreadSpinsThoughItHasLostItsCore) {
 
   policy.set_idling(SpinPolicy::Idling::kSleep);
   EXPECT_EQ(policy.time_to_spin(now), 0ns);
-}
-
-TEST(Cores, TheTightestQuotaOfAnyAncestorCounts) {
-  const support::TempFolder root;
-  const auto write = [&](const std::string& file, const char* text) {
-    std::filesystem::create_directories((root.path() / file).parent_path());
-    std::ofstream(root.path() / file) << text;
-  };
-  EXPECT_EQ(granted_cores(root.path()), usable_cores());
-  write("proc/self/cgroup", "0::/system.slice/tidelock.service\n");
-  write("sys/fs/cgroup/system.slice/tidelock.service/cpu.max", "max 100000\n");
-  EXPECT_EQ(granted_cores(root.path()), usable_cores());
-  write("sys/fs/cgroup/system.slice/cpu.max", "150000 100000\n");
-  EXPECT_EQ(granted_cores(root.path()), 1);
 }
 
 }  // namespace

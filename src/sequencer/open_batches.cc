@@ -6,13 +6,13 @@
 namespace tidelock::nopaxos {
 
 void OpenBatches::open(const BatchWriter& writer, BatchHash hash) {
-  const std::span askers = writer.askers();
-  open_.push_back({hash, writer.plain_bytes(), {askers.begin(), askers.end()}});
+  open_.push_back({hash, writer.plain_bytes(), spares_.copy_of(writer.askers())});
   plain_bytes_ += writer.plain_bytes();
 }
 
 std::size_t OpenBatches::close_next() {
   const std::size_t bytes = open_.front().plain_bytes;
+  spares_.take_back(std::move(open_.front().askers));
   open_.pop_front();
   ++closed_;
   plain_bytes_ -= bytes;

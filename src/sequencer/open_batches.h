@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/spare_buffers.h"
 #include "protocol/batch_writer.h"
 #include "protocol/messages.h"
 
@@ -34,6 +35,7 @@ class OpenBatches {
 
   Slot closed_;
   std::deque<Open> open_;
+  SpareBuffers<std::vector<Asker>> spares_;
   std::size_t plain_bytes_ = 0;
   Bytes named_;  // Room for what name_outputs() gives.
 };

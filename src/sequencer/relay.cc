@@ -89,7 +89,7 @@ bool Relay::receive(const Results& results, Instant now) {
     if (results.part >= open.has_part.size() || open.has_part[results.part]) return false;
     open.has_part[results.part] = true;
     open.executed = true;
-    if (!results.outputs.empty()) open.undelivered.emplace_back(results.outputs);
+    if (!results.outputs.empty()) open.undelivered.push_back(spares_.copy_of(results.outputs));
   }
   ++open.parts_had;
   if (open.has_results()) asks_.arrived(results.slot.value, results.outputs.size(), now);
@@ -175,7 +175,10 @@ void Relay::deliver(Slot slot) {
   // Votes for a stamp came after it. Votes for a ClusterConfig in its slot may be older.
   if (open.executed) upheld_at_ = std::max(upheld_at_, std::optional(open.stamped_at));
   certificate_.slot = slot;
-  for (const Bytes& outputs : open.undelivered) courier_.deliver(certificate_, outputs);
+  for (Bytes& outputs : open.undelivered) {
+    courier_.deliver(certificate_, outputs);
+    spares_.take_back(std::move(outputs));
+  }
   open.undelivered.clear();
   open.answered = open.has_results();
 }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <array>
 #include <deque>
 #include <optional>
-#include <vector>
 
+#include "base/spare_buffers.h"
 #include "nopaxos/asks.h"
 #include "nopaxos/events.h"
 #include "nopaxos/network.h"
@@ -60,9 +62,9 @@ class Relay {
     RequestCounts requests;
     bool answered = false;
     std::array<std::optional<Digest>, kMaxReplicas> votes{};
-    std::vector<bool> has_part;  // Empty until the first part says how many there are.
+    absl::InlinedVector<bool, 16> has_part;  // Empty until the first part says how many there are.
     std::size_t parts_had = 0;
-    std::vector<Bytes> undelivered;
+    absl::InlinedVector<Bytes, 2> undelivered;
     bool executed = false;  // The results show that the log has this stamp, and no other entry.
 
     [[nodiscard]] bool has_results() const;
@@ -83,6 +85,7 @@ class Relay {
   Courier& courier_;
   Slot answered_;  // With every slot before it.
   std::deque<Open> slots_;
+  SpareBuffers<Bytes> spares_;
   RequestCounts answered_requests_;
   Slot unstamped_slot_;  // A ClusterConfig can take a slot before it is stamped.
   Open unstamped_;       // Only the votes for that slot.

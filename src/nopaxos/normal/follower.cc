@@ -57,8 +57,8 @@ void Follower::extend_log() {
     while (!coming_noops_.empty() && coming_noops_.front() <= log.end()) coming_noops_.pop_front();
     if (!coming_noops_.empty() && coming_noops_.front() == log.end().next()) {
       ledger_.append(NoOp{});
-    } else if (std::optional<Bytes> batch = gaps_.take_next()) {
-      ledger_.append(Stamped{std::move(*batch)});
+    } else if (const std::optional batch = gaps_.take_next()) {
+      ledger_.append_batch(*batch);
     } else {
       return;
     }

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/spare_buffers.h"
 #include "nopaxos/asks.h"
 #include "nopaxos/state/context.h"
 #include "nopaxos/state/log.h"
@@ -20,8 +21,8 @@ class GapRepair {
   // The session is known to have stamped every slot up to `slot`.
   void note_stamped(SessionNumber session, Slot slot);
 
-  // The batch for the slot after the log, if it is here.
-  [[nodiscard]] std::optional<Bytes> take_next();
+  // The batch for the slot after the log, if it is here. It lasts until the next call.
+  [[nodiscard]] std::optional<ByteView> take_next();
   // Whether that batch has been asked for often enough to give up on it.
   [[nodiscard]] bool next_is_hopeless() const;
   void ask(ReplicaIndex leader);
@@ -60,6 +61,7 @@ class GapRepair {
   // Of the log's session, if that is lower. The log may never get to the other, which can be of
   // another set of disks.
   Stamps earlier_;
+  SpareBuffers<Bytes> spares_;
   bool snapshot_expected_ = false;
   std::size_t max_bytes_ = context_.settings.max_buffered_bytes;  // For each session.
   std::optional<ReplicaIndex> helper_;  // The peer that last gave an old stamp. It is asked first.

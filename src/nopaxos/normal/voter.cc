@@ -49,6 +49,7 @@ void Voter::advance(Slot saved) {
   if (repeat_ && heard_.session == session && last == log.session().opened_at) slot = last;
   while (slot <= last) {
     Votes votes{ledger_.view(), session, slot, {}, ledger_.journal_space(), heard, age};
+    votes.digests.reserve(std::min(lead(last, slot) + 1, kVotesPerMessage));
     for (; slot <= last && votes.digests.size() < kVotesPerMessage; ++slot) {
       votes.digests.push_back(log.prefix(slot).mark.digest);
     }

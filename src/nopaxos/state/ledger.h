@@ -53,6 +53,7 @@ class Ledger {
   void advance_sync_point(Slot slot);
 
   void append(Entry entry);
+  void append_batch(ByteView batch) { log_.append_batch(batch); }
   void overwrite_with_noop(Slot slot);
   void truncate(Slot keep);
   // Makes the log begin with its own entries up to `after` and then `entries`. If it does already,

@@ -65,16 +65,21 @@ std::vector<Slot> Log::noops_after(Slot slot, std::size_t at_most) const {
 }
 
 void Log::append(Entry entry) {
+  if (const auto* stamped = std::get_if<Stamped>(&entry)) return append_batch(stamped->batch);
   const Prefix longer = tip().extended_by(entry);
   if (longer.last_noop == longer.mark.slot) noops_.push_back(longer.last_noop);
   if (const auto* config = config_in(entry)) {
     configs_.push_back({longer.mark.slot, *config});
   }
-  const auto* stamped = std::get_if<Stamped>(&entry);
-  const std::size_t size = kBytesPerEntry + (stamped != nullptr ? stamped->batch.size() : 0);
-  entries_.push_back({longer, bytes_, nullptr});
-  entries_.back().logged = spares_.make(longer, std::move(entry));
-  bytes_ += size;
+  entries_.push_back(
+      {longer, bytes_, std::make_unique<LoggedEntry>(LoggedEntry{longer, std::move(entry)})});
+  bytes_ += kBytesPerEntry;
+}
+
+void Log::append_batch(ByteView batch) {
+  const Prefix longer = tip().extended_by_batch(batch_hash(batch));
+  entries_.push_back({longer, bytes_, spares_.make(longer, batch)});
+  bytes_ += kBytesPerEntry + batch.size();
 }
 
 void Log::append(const ArchivedEntry& entry, LogArchive& archive) {

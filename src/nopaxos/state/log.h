@@ -49,6 +49,7 @@ class Log {
   [[nodiscard]] std::vector<Slot> noops_after(Slot slot, std::size_t at_most) const;
 
   void append(Entry entry);
+  void append_batch(ByteView batch);                             // As a Stamped.
   void append(const ArchivedEntry& entry, LogArchive& archive);  // As if it were then evicted.
   // Removes the entries after `keep`, and returns them.
   std::vector<Entry> truncate(Slot keep);

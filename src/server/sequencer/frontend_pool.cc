@@ -33,17 +33,15 @@ FrontendPool::FrontendPool(const Setup& setup, Bell& main_bell)
 
 void FrontendPool::follow_load(bool stamping, Instant now) {
   if (!placement_.is_due(now)) return;
-  std::vector<Duration> worked;
-  worked.reserve(size());
-  for (const HostedFrontend& frontend : frontends_) worked.push_back(frontend.time_worked());
-  placement_.update(worked, now);
+  Placement::Worked worked;
+  for (std::size_t number = 0; number < size(); ++number) {
+    worked.frontends.push_back(frontends_[number].time_worked());
+    worked.threads.push_back(threads_[number].time_worked());
+  }
+  placement_.update(worked, stamping && net::has_cores_to_spin(), now);
   if (!std::exchange(stamping_, stamping) && stamping) placement_.scatter();
   for (std::size_t number = 0; number < size(); ++number) {
-    const std::uint8_t before = frontends_[number].assigned();
-    const std::uint8_t thread = placement_.thread_of(number);
-    if (thread == before) continue;
-    frontends_[number].assign(thread, bells_[thread]);
-    bells_[before].waker().wake();
+    frontends_[number].assign(placement_.crew_of(number), bells_);
   }
 }
 

@@ -33,23 +33,20 @@ void FrontendThread::run(const std::stop_token& stop) {
   }
 }
 
-// The assignment is read again after letting go. So either we wake its latest thread, or that
-// thread was woken later and finds the frontend free.
+// Our last turn may have brought a frontend's deadline forward, after its next thread had read it.
 void FrontendThread::follow_assignments() {
-  std::erase_if(taken_, [&](std::uint8_t number) {
-    HostedFrontend& frontend = frontends_[number];
-    if (frontend.assigned() == number_) return false;
-    poller_.forget(frontend.port().fd());
-    frontend.let_go();
-    bells_[frontend.assigned()].waker().wake();
-    return true;
-  });
   for (std::size_t number = 0; number < frontends_.size(); ++number) {
     HostedFrontend& frontend = frontends_[number];
-    if (frontend.assigned() != number_ || std::ranges::count(taken_, number) > 0) continue;
-    if (!frontend.try_to_take()) continue;
-    taken_.push_back(number);
-    poller_.watch(frontend.port().fd(), number);
+    const auto known = std::ranges::find(ours_, number);
+    if (frontend.is_assigned_to(number_) == (known != ours_.end())) continue;
+    if (known == ours_.end()) {
+      ours_.push_back(number);
+      poller_.watch(frontend.fd(), number);
+    } else {
+      ours_.erase(known);
+      poller_.forget(frontend.fd());
+      bells_[frontend.first_thread()].waker().wake();
+    }
   }
 }
 
@@ -57,7 +54,7 @@ FrontendThread::Set FrontendThread::wait() {
   bell_.listen();
   Instant deadline = kNever;
   bool has_letters = false;
-  for (const std::uint8_t number : taken_) {
+  for (const std::uint8_t number : ours_) {
     deadline = std::min(deadline, frontends_[number].deadline());
     has_letters |= frontends_[number].downstream().has_letters();
   }
@@ -75,16 +72,16 @@ void FrontendThread::serve(const Set& readable) {
   bool has_new_calls = false;
   bool has_open_calls = false;
   bool stamps = false;
-  for (const std::uint8_t number : taken_) {
+  for (const std::uint8_t number : ours_) {
     HostedFrontend& hosted = frontends_[number];
+    // If another thread has its turn, whatever that leaves will end our next wait.
     if (readable[number] || hosted.downstream().has_letters() || began >= hosted.deadline()) {
-      hosted.take_turn(net::now());
+      worked_.store(time_worked() + hosted.try_to_take_turn(), std::memory_order_relaxed);
     }
     // An answer from another process takes too long to be worth spinning for.
-    const frontend::Frontend& frontend = hosted.port().frontend();
-    has_new_calls |= frontend.last_call_at() >= began && frontend.is_beside_sequencer();
-    has_open_calls |= frontend.has_open_calls();
-    stamps |= frontend.is_beside_sequencer();
+    has_new_calls |= hosted.last_call_at() >= began && hosted.is_beside_sequencer();
+    has_open_calls |= hosted.has_open_calls();
+    stamps |= hosted.is_beside_sequencer();
   }
   // Clients come to a standby when the sequencer is slow, perhaps for lack of these very cores.
   poller_.set_idling(stamps ? net::Poller::Idling::kSpinWhenBusy : net::Poller::Idling::kSleep);

@@ -16,6 +16,8 @@ class FrontendThread {
                  std::deque<Bell>& bells);
   ~FrontendThread();
 
+  [[nodiscard]] Duration time_worked() const { return worked_.load(std::memory_order_relaxed); }
+
  private:
   using Set = std::bitset<nopaxos::kMaxFrontendThreads>;
 
@@ -29,7 +31,8 @@ class FrontendThread {
   std::deque<Bell>& bells_;
   Bell& bell_ = bells_[number_];
   net::Poller poller_;
-  std::vector<std::uint8_t> taken_;  // The numbers of our frontends.
+  std::vector<std::uint8_t> ours_;  // The numbers of our frontends.
+  std::atomic<Duration> worked_{};
 
   std::jthread thread_;
 };

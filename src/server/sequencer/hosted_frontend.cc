@@ -18,10 +18,30 @@ HostedFrontend::HostedFrontend(const Setup& setup, std::uint8_t number, net::Udp
               upstream_.post();  // At once, so that no request waits while replies are sealed.
             }) {}
 
-void HostedFrontend::assign(ThreadNumber thread, Bell& its_bell) {
-  downstream_.set_readers_bell(its_bell);
-  assigned_ = thread;
-  its_bell.waker().wake();
+void HostedFrontend::assign(const Crew& crew, std::deque<Bell>& bells) {
+  const Crew before{first_thread_, threads_};
+  if (crew == before) return;
+  downstream_.set_readers_bell(bells[crew.first]);
+  first_thread_ = crew.first;
+  threads_ = crew.all;
+  for (std::size_t thread = 0; thread < bells.size(); ++thread) {
+    if (before.all[thread] || crew.all[thread]) bells[thread].waker().wake();
+  }
+}
+
+Duration HostedFrontend::try_to_take_turn() {
+  using enum std::memory_order;
+  if (taken_.load(relaxed) || taken_.exchange(true, acquire)) return 0ns;
+  const Instant began = net::now();
+  take_turn(began);
+  const frontend::Frontend& frontend = port_.frontend();
+  last_call_at_.store(frontend.last_call_at(), relaxed);
+  has_open_calls_.store(frontend.has_open_calls(), relaxed);
+  is_beside_sequencer_.store(frontend.is_beside_sequencer(), relaxed);
+  const Duration took = net::now() - began;
+  worked_.store(time_worked() + took, relaxed);
+  taken_.store(false, release);
+  return took;
 }
 
 void HostedFrontend::take_turn(Instant now) {
@@ -36,9 +56,8 @@ void HostedFrontend::take_turn(Instant now) {
   const Instant next = port_.advance();
   port_.flush();
   if (port_.has_told_everyone()) has_told_everyone_ = true;
-  deadline_ = std::min(next, port_.deadline());
+  deadline_.store(std::min(next, port_.deadline()), std::memory_order_release);
   if (now >= publish_at_) publish(now);
-  worked_.store(time_worked() + (net::now() - now), std::memory_order_relaxed);
 }
 
 void HostedFrontend::publish(Instant now) {

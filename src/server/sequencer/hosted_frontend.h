@@ -1,10 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 
 #include "server/frontend/client_port.h"
 #include "server/sequencer/mailbox.h"
+#include "server/sequencer/placement.h"
 
 namespace tidelock::server {
 
@@ -15,13 +17,11 @@ struct Envelope {
   Message message;
 };
 
-// One of a sequencer's frontends, with a socket of its own. One FrontendThread runs it at a time,
-// and the main thread may ask for another.
+// One of a sequencer's frontends, with a socket of its own. The main thread says which
+// FrontendThreads run it, and they take turns.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): it keeps threads' cache lines apart.
 class HostedFrontend {
  public:
-  using ThreadNumber = std::uint8_t;
-
   // The first thread runs it at first.
   HostedFrontend(const Setup& setup, std::uint8_t number, net::UdpSocket socket, Bell& main_bell,
                  Bell& first_threads_bell);
@@ -36,28 +36,32 @@ class HostedFrontend {
   void set_sequencers(const nopaxos::SequencerSet& listed) { sequencers_ = listed; }
   void add_to(SequencerReport& report) const;
   [[nodiscard]] Duration time_worked() const { return worked_.load(std::memory_order_relaxed); }
-  void assign(ThreadNumber thread, Bell& its_bell);  // Then wake the thread that had it.
+  // Wakes the threads that this concerns. There is a bell for each thread.
+  void assign(const Crew& crew, std::deque<Bell>& bells);
+  [[nodiscard]] ClientPort& port() { return port_; }  // Only before any thread runs it.
 
   // ---- For any FrontendThread
 
-  [[nodiscard]] ThreadNumber assigned() const { return assigned_; }
-  [[nodiscard]] bool try_to_take() { return !taken_.exchange(true); }
-
-  // ---- For the thread that has taken it
-
-  void let_go() { taken_ = false; }
-  [[nodiscard]] ClientPort& port() { return port_; }
+  [[nodiscard]] bool is_assigned_to(std::uint8_t thread) const { return threads_.load()[thread]; }
+  [[nodiscard]] std::uint8_t first_thread() const { return first_thread_; }
+  [[nodiscard]] int fd() const { return port_.fd(); }
+  // Returns how long the turn took. It does nothing while another thread has its turn.
+  Duration try_to_take_turn();
+  // These four are as of the last turn.
   [[nodiscard]] Instant deadline() const { return deadline_; }
-  void take_turn(Instant now);
+  [[nodiscard]] Instant last_call_at() const { return last_call_at_; }
+  [[nodiscard]] bool has_open_calls() const { return has_open_calls_; }
+  [[nodiscard]] bool is_beside_sequencer() const { return is_beside_sequencer_; }
 
  private:
   static constexpr Duration kPublishInterval = 2ms;
 
+  void take_turn(Instant now);
   void publish(Instant now);
 
   // Every thread reads these at each turn. The mailboxes begin in another cache line.
-  std::atomic<ThreadNumber> assigned_ = 0;
-  std::atomic<bool> taken_ = false;
+  std::atomic<Crew::Threads> threads_ = Crew().all;
+  std::atomic<std::uint8_t> first_thread_ = Crew().first;
   std::atomic<bool> draining_ = false;
   std::atomic<bool> has_told_everyone_ = false;
   std::atomic<seal::Epoch> oldest_key_ = 0;
@@ -66,8 +70,12 @@ class HostedFrontend {
   Mailbox<Envelope<nopaxos::Upstream>> upstream_;
   Mailbox<Envelope<nopaxos::Downstream>> downstream_;
   ClientPort port_;
-  Instant deadline_;
   Instant publish_at_;
+  alignas(64) std::atomic<bool> taken_ = false;
+  std::atomic<Instant> deadline_{};
+  std::atomic<Instant> last_call_at_ = Instant::min();
+  std::atomic<bool> has_open_calls_ = false;
+  std::atomic<bool> is_beside_sequencer_ = false;
   std::atomic<Duration> worked_{};
   // The published report lags, but a retirement must know of each call that has been answered.
   std::atomic<Instant> old_key_used_at_ = port_.old_key_used_at();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <utility>
 
 namespace tidelock::server {
 namespace {
@@ -13,98 +14,120 @@ constexpr unsigned kSaturatedGlances = 3;  // Fewer follow any hiccup of the dis
 // load on one thread.
 constexpr double kBusy = 0.85;
 constexpr double kCalm = 0.8;
+constexpr double kSliver = 0.02;  // Of a core. So little is not worth sharing a frontend for.
+
+std::vector<double> shares_of(Duration period, std::span<const Duration> before,
+                              std::span<const Duration> after) {
+  std::vector<double> shares;
+  for (std::size_t i = 0; i < after.size(); ++i) {
+    shares.push_back(std::chrono::duration<double>(after[i] - before[i]) / period);
+  }
+  return shares;
+}
+
+Crew crew_of_one(std::size_t thread) {
+  return {static_cast<std::uint8_t>(thread), Crew::Threads().set(thread)};
+}
 
 }  // namespace
 
 Placement::Placement(std::size_t frontends, Instant now)
-    : threads_(frontends),
+    : layout_{.crews = std::vector<Crew>(frontends)},
       saturated_for_(frontends),
-      glance_{std::vector<Duration>(frontends), now},
+      glance_{{std::vector<Duration>(frontends), std::vector<Duration>(frontends)}, now},
       review_(glance_) {}
 
-Placement::Loads Placement::Reading::loads_until(std::span<const Duration> later, Instant now) {
-  Loads loads;
-  for (std::size_t i = 0; i < later.size(); ++i) {
-    loads.push_back(std::chrono::duration<double>(later[i] - worked[i]) / (now - at));
-  }
-  *this = {{later.begin(), later.end()}, now};
+Placement::Loads Placement::Reading::loads_until(const Worked& later, Instant now) {
+  Loads loads{shares_of(now - at, worked.frontends, later.frontends),
+              shares_of(now - at, worked.threads, later.threads)};
+  *this = {later, now};
   return loads;
 }
 
-void Placement::update(std::span<const Duration> worked, Instant now) {
-  if (scatter_saturated(glance_.loads_until(worked, now))) review_ = glance_;
-  if (now - review_.at < kReview) return;
-  const Loads loads = review_.loads_until(worked, now);
-  if (!split_busy(loads)) merge_pairs(loads);
+bool Placement::Layout::has_several(std::size_t thread) const {
+  return std::ranges::count_if(crews, [&](const Crew& crew) { return crew.all[thread]; }) > 1;
+}
+
+void Placement::update(const Worked& worked, bool threads_spin, Instant now) {
+  const Loads glanced = glance_.loads_until(worked, now);
+  if (const std::size_t lacking = threads_lacking(glanced); lacking > 0) {
+    const std::size_t threads = std::min(layout_.threads + lacking, layout_.crews.size());
+    adopt(lay_out(glanced.frontends, threads, threads_spin));
+  }
+  if (now - review_.at >= kReview) review(review_.loads_until(worked, now), threads_spin);
 }
 
 void Placement::scatter() {
-  std::iota(threads_.begin(), threads_.end(), 0);
+  const std::vector<double> unknown(layout_.crews.size());
+  adopt(lay_out(unknown, unknown.size(), false));
+}
+
+void Placement::adopt(Layout layout) {
+  layout_ = std::move(layout);
+  std::ranges::fill(saturated_for_, 0);
   review_ = glance_;
 }
 
-Placement::Loads Placement::by_thread(const Loads& loads) const {
-  Loads sums(loads.size());
-  for (std::size_t i = 0; i < loads.size(); ++i) sums[threads_[i]] += loads[i];
-  return sums;
-}
-
-std::size_t Placement::frontends_on(std::size_t thread) const {
-  return std::ranges::count(threads_, thread);
-}
-
-// There is one whenever any thread has two frontends.
-std::uint8_t Placement::free_thread() const {
-  std::uint8_t thread = 0;
-  while (frontends_on(thread) > 0) ++thread;
-  return thread;
-}
-
-bool Placement::scatter_saturated(const Loads& loads) {
-  const Loads sums = by_thread(loads);
-  for (std::size_t thread = 0; thread < sums.size(); ++thread) {
-    saturated_for_[thread] = sums[thread] < kSaturated ? 0 : saturated_for_[thread] + 1;
+// Nothing shows how much more a saturated thread's frontends want, so each may need a thread.
+std::size_t Placement::threads_lacking(const Loads& glanced) {
+  std::size_t lacking = 0;
+  for (std::size_t thread = 0; thread < layout_.threads; ++thread) {
+    saturated_for_[thread] = glanced.threads[thread] < kSaturated ? 0 : saturated_for_[thread] + 1;
+    if (saturated_for_[thread] < kSaturatedGlances || !layout_.has_several(thread)) continue;
+    lacking +=
+        std::max<std::size_t>(std::ranges::count(layout_.crews, thread, &Crew::first), 2) - 1;
   }
-  bool moved = false;
-  for (std::uint8_t& thread : threads_) {
-    if (saturated_for_[thread] < kSaturatedGlances || frontends_on(thread) == 1) continue;
-    thread = free_thread();
-    moved = true;
-  }
-  return moved;
+  return lacking;
 }
 
-bool Placement::split_busy(const Loads& loads) {
-  std::vector<std::size_t> busiest_first(loads.size());
-  std::iota(busiest_first.begin(), busiest_first.end(), 0);
-  std::ranges::stable_sort(busiest_first, std::greater(), [&](std::size_t i) { return loads[i]; });
-  const Loads sums = by_thread(loads);
-  bool moved = false;
-  for (std::size_t thread = 0; thread < sums.size(); ++thread) {
-    if (sums[thread] < kBusy || frontends_on(thread) < 2) continue;
-    const std::uint8_t other = free_thread();
-    double surplus = 0;  // What stays, less what goes.
-    for (const std::size_t frontend : busiest_first) {
-      if (threads_[frontend] != thread) continue;
-      if (surplus > 0) threads_[frontend] = other;
-      surplus += surplus > 0 ? -loads[frontend] : loads[frontend];
+void Placement::review(const Loads& loads, bool shares) {
+  Layout least = lay_out(loads.frontends, 1, shares);
+  while (least.fullest >= kCalm) least = lay_out(loads.frontends, least.threads + 1, shares);
+  bool changes = least.threads < layout_.threads || (layout_.shares && !shares);
+  for (std::size_t thread = 0; thread < layout_.threads; ++thread) {
+    changes |= loads.threads[thread] >= kBusy && layout_.has_several(thread);
+  }
+  if (changes) adopt(std::move(least));
+}
+
+Placement::Layout Placement::lay_out(std::span<const double> loads, std::size_t threads,
+                                     bool shares) {
+  Layout layout{threads, shares, std::vector<Crew>(loads.size())};
+  std::vector<std::size_t> rest(loads.size());
+  std::iota(rest.begin(), rest.end(), 0);
+  const auto load_of = [&](std::size_t frontend) { return loads[frontend]; };
+  const auto piece = [&] {
+    return std::transform_reduce(rest.begin(), rest.end(), 0.0, std::plus(), load_of) /
+           static_cast<double>(threads);
+  };
+  // One that would fill a piece gets a thread to itself, so a flood at it delays no other.
+  while (threads > 1) {
+    const auto busiest = std::ranges::max_element(rest, {}, load_of);
+    if (loads[*busiest] < piece() && rest.size() > threads) break;
+    layout.crews[*busiest] = crew_of_one(--threads);
+    rest.erase(busiest);
+  }
+
+  const double length = piece();
+  const auto thread_at = [&](double point) {
+    return length > 0 ? std::min(static_cast<std::size_t>(point / length), threads - 1) : 0;
+  };
+  std::vector<double> homes(threads);  // The load of each thread, if none shares.
+  double begin = 0;
+  for (const std::size_t frontend : rest) {
+    const double load = loads[frontend];
+    Crew& crew = layout.crews[frontend] = crew_of_one(thread_at(begin + load / 2));
+    if (shares && load > 2 * kSliver) {
+      crew.all.set(thread_at(begin + kSliver)).set(thread_at(begin + load - kSliver));
     }
-    moved = true;
+    homes[crew.first] += load;
+    begin += load;
   }
-  return moved;
-}
-
-void Placement::merge_pairs(const Loads& loads) {
-  const Loads sums = by_thread(loads);
-  std::vector<std::uint8_t> in_use;
-  for (std::size_t thread = 0; thread < sums.size(); ++thread) {
-    if (frontends_on(thread) > 0) in_use.push_back(thread);
+  for (std::size_t thread = 0; thread < threads; ++thread) {
+    if (!layout.has_several(thread)) continue;
+    layout.fullest = std::max(layout.fullest, shares ? length : homes[thread]);
   }
-  std::ranges::stable_sort(in_use, {}, [&](std::uint8_t thread) { return sums[thread]; });
-  for (std::size_t i = 1; i < in_use.size(); i += 2) {
-    if (sums[in_use[i - 1]] + sums[in_use[i]] >= kCalm) return;
-    std::ranges::replace(threads_, in_use[i - 1], in_use[i]);
-  }
+  return layout;
 }
 
 }  // namespace tidelock::server

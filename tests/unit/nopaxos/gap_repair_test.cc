@@ -40,7 +40,7 @@ TEST(GapRepair, StampsThatWereOnlyLateDoNotShortenTheWaitForARepair) {
       hopeless |= gaps.next_is_hopeless();
     }
     gaps.add(sequencer_node(0), {.slot = slot, .saved = saved, .batch = "b"});
-    log.append(Stamped{gaps.take_next().value_or("")});
+    log.append_batch(gaps.take_next().value_or(""));
     return hopeless;
   };
 

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include <random>
-#include <set>
 
 #include "admin/init.h"
 #include "admin/local_cluster.h"
@@ -14,33 +13,33 @@
 namespace tidelock::server {
 namespace {
 
-class Placing : public testing::Test {
+// The parameter says whether threads spin, and so may share frontends.
+class Placing : public testing::TestWithParam<bool> {
  protected:
-  // Each frontend wants `loads[i]` of a core, and gets it as far as its thread has time.
+  // Each frontend wants `loads[i]` of a core, and gets it as far as its threads have time.
   void run_for(Duration duration) {
+    constexpr int kTurns = 50;
     for (const Instant end = now_ + duration; now_ < end;) {
       now_ += 1ms;
-      for (std::size_t i = 0; i < loads.size(); ++i) {
-        worked_[i] += std::chrono::floor<Duration>(1ms * loads[i] / std::max(load_beside(i), 1.0));
+      busy_.assign(loads.size(), 0);
+      for (int turn = 0; turn < kTurns; ++turn) {
+        for (std::size_t i = 0; i < loads.size(); ++i) work(i, loads[i] / kTurns);
       }
-      if (placement_.is_due(now_)) placement_.update(worked_, now_);
+      if (placement_.is_due(now_)) placement_.update(worked_, GetParam(), now_);
     }
   }
   [[nodiscard]] double load_beside(std::size_t frontend) const {
-    double load = 0;
-    for (std::size_t i = 0; i < loads.size(); ++i) {
-      if (placement_.thread_of(i) == placement_.thread_of(frontend)) load += loads[i];
-    }
-    return load;
+    return busy_[placement_.crew_of(frontend).first];
   }
-  [[nodiscard]] std::vector<std::uint8_t> placed() const {
-    std::vector<std::uint8_t> threads;
-    for (std::size_t i = 0; i < loads.size(); ++i) threads.push_back(placement_.thread_of(i));
-    return threads;
+  [[nodiscard]] std::vector<Crew> placed() const {
+    std::vector<Crew> crews;
+    for (std::size_t i = 0; i < loads.size(); ++i) crews.push_back(placement_.crew_of(i));
+    return crews;
   }
   [[nodiscard]] std::size_t threads() const {
-    const std::vector all = placed();
-    return std::set(all.begin(), all.end()).size();
+    Crew::Threads all;
+    for (const Crew& crew : placed()) all |= crew.all;
+    return all.count();
   }
 
   void scatter() { placement_.scatter(); }
@@ -48,15 +47,31 @@ class Placing : public testing::Test {
   std::vector<double> loads = std::vector(8, 0.01);
 
  private:
+  void work(std::size_t frontend, double wanted) {
+    const Crew& crew = placement_.crew_of(frontend);
+    ASSERT_TRUE(crew.all[crew.first]);
+    std::size_t idlest = crew.first;
+    for (std::size_t thread = 0; thread < loads.size(); ++thread) {
+      if (crew.all[thread] && busy_[thread] < busy_[idlest]) idlest = thread;
+    }
+    const double got = std::min(wanted, 1 - busy_[idlest]);
+    busy_[idlest] += got;
+    worked_.frontends[frontend] += std::chrono::floor<Duration>(1ms * got);
+    worked_.threads[idlest] += std::chrono::floor<Duration>(1ms * got);
+  }
+
   Instant now_{1h};
-  std::vector<Duration> worked_{8, 0ns};
+  std::vector<double> busy_;  // Each thread, in the last millisecond.
+  Placement::Worked worked_{{8, 0ns}, {8, 0ns}};
   Placement placement_{8, now_};
 };
 
-TEST_F(Placing, ABurstGetsEveryThreadAtOnceAndGivesThemBackAfterwards) {
+INSTANTIATE_TEST_SUITE_P(SleepingAndSpinning, Placing, testing::Bool());
+
+TEST_P(Placing, ABurstGetsEveryThreadAtOnceAndGivesThemBackAfterwards) {
   run_for(5s);
   EXPECT_EQ(threads(), 1);
-  loads.assign(8, 0.7);
+  loads.assign(8, 0.75);
   run_for(20ms);
   EXPECT_EQ(threads(), 8);
   run_for(5s);
@@ -66,7 +81,7 @@ TEST_F(Placing, ABurstGetsEveryThreadAtOnceAndGivesThemBackAfterwards) {
   EXPECT_EQ(threads(), 1);
 }
 
-TEST_F(Placing, ThreadsThatWereWokenForAFailoverWaitAWhileForItsClients) {
+TEST_P(Placing, ThreadsThatWereWokenForAFailoverWaitAWhileForItsClients) {
   run_for(5200ms);
   scatter();
   run_for(200ms);
@@ -75,7 +90,7 @@ TEST_F(Placing, ThreadsThatWereWokenForAFailoverWaitAWhileForItsClients) {
   EXPECT_EQ(threads(), 1);
 }
 
-TEST_F(Placing, ASteadyLoadSettlesWithRoomOnEveryThread) {
+TEST_P(Placing, ASteadyLoadSettlesWithRoomOnEveryThread) {
   for (double load = 0.02; load < 0.55; load += 0.03) {
     loads.assign(8, load);
     run_for(3s);
@@ -89,15 +104,35 @@ TEST_F(Placing, ASteadyLoadSettlesWithRoomOnEveryThread) {
   }
 }
 
-TEST_F(Placing, OneBusyFrontendHasAThreadToItself) {
+TEST_P(Placing, OneBusyFrontendHasAThreadToItself) {
   loads[5] = 0.9;
   run_for(3s);
-  EXPECT_EQ(load_beside(5), 0.9);
+  EXPECT_NEAR(load_beside(5), 0.9, 1e-9);
   EXPECT_EQ(threads(), 2);
 }
 
-// A frontend that two threads ran would show under ThreadSanitizer, and one that none ran is
-// silent.
+TEST_P(Placing, OnlyThreadsThatSpinShareFrontendsToSaveAThread) {
+  loads.assign(8, 0.48);
+  run_for(3s);
+  EXPECT_EQ(threads(), GetParam() ? 5 : 8);
+  const auto is_shared = [](const Crew& crew) { return crew.all.count() > 1; };
+  EXPECT_EQ(std::ranges::any_of(placed(), is_shared), GetParam());
+}
+
+TEST_P(Placing, UnevenLoadsSettleWithRoomOnEveryThread) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 50; ++round) {
+    for (double& load : loads) load = std::uniform_real_distribution(0.0, 0.8)(random);
+    run_for(2s);
+    const std::vector settled = placed();
+    run_for(1s);
+    EXPECT_EQ(placed(), settled) << round;
+    for (std::size_t i = 0; i < loads.size(); ++i) EXPECT_LT(load_beside(i), 0.86) << round;
+  }
+}
+
+// A frontend that two threads ran at once would show under ThreadSanitizer, and one that none ran
+// is silent.
 TEST(FrontendThreads, EveryFrontendServesOnHoweverOftenItChangesThreads) {
   constexpr std::uint8_t kCount = 3;
   const support::TempFolder folder;
@@ -127,11 +162,9 @@ TEST(FrontendThreads, EveryFrontendServesOnHoweverOftenItChangesThreads) {
   std::mt19937 random(1);
   for (int round = 0; round < 300; ++round) {
     for (int moves = 0; moves < 5; ++moves) {
-      HostedFrontend& frontend = frontends[random() % kCount];
-      const std::uint8_t before = frontend.assigned();
-      const std::uint8_t thread = random() % kCount;
-      frontend.assign(thread, bells[thread]);
-      bells[before].waker().wake();
+      Crew crew{static_cast<std::uint8_t>(random() % kCount), random() % (1U << kCount)};
+      crew.all.set(crew.first);
+      frontends[random() % kCount].assign(crew, bells);
     }
     for (int hellos = 0; hellos < kCount; ++hellos) {  // Their ids count up, so each gets one.
       Bytes hello;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 #include <variant>
 #include <vector>
 
@@ -32,6 +33,17 @@ struct Forward {
   ByPriority<ByteView> requests;  // Any number of Request.
   bool tests_link = false;        // It asks for an Answers at once, however slow the group is.
   KeyEpoch key = kNoKey;  // Of all its requests. The frontend may have missed its retirement.
+};
+
+// A Forward in fewer bytes, for a sequencer whose HeartbeatReply asks for that.
+struct CompactForward {
+  Incarnation incarnation;
+  ForwardNumber number;
+  ByteView batch;            // A compact one whose header means nothing, or no bytes.
+  std::uint64_t urgent = 0;  // A bit for each of its requests, from the lowest.
+  ByPriority<std::uint64_t> first_tickets;  // See Ticket.
+  bool tests_link = false;
+  KeyEpoch key = kNoKey;
 };
 
 // How much one principal asks of one frontend, in units of cost a second. The urgent calls of its
@@ -100,7 +112,7 @@ inline SecondExtension second_extension_of(const FrontendHeartbeat& heartbeat) {
 
 struct Upstream {
   std::uint8_t thread = 0;
-  std::variant<Forward, FrontendHeartbeat, Fetch> body;
+  std::variant<Forward, FrontendHeartbeat, Fetch, CompactForward> body;
 };
 
 // ---- To a frontend. A standby's own message is always a HeartbeatReply.
@@ -162,6 +174,18 @@ inline SecondReplyExtension second_extension_of(const HeartbeatReply& reply) {
   return second;
 }
 
+// It follows the SecondReplyExtension. Releases up to 0.4 send zeros in its place, and ignore it.
+struct ThirdReplyExtension {
+  bool wants_compact_forwards = false;
+};
+
+inline ThirdReplyExtension third_extension_of(const HeartbeatReply& reply) {
+  std::tuple<ReplyExtension, SecondReplyExtension, ThirdReplyExtension> all;
+  wire::Cursor padding(reply.padding);
+  std::apply([&](auto&... each) { (wire::get(padding, each), ...); }, all);
+  return std::get<ThirdReplyExtension>(all);
+}
+
 // Heartbeats and their replies fill a datagram, as Forwards and Answers do. So a link that drops
 // only large datagrams looks like a dead link, and needs no detection of its own.
 template <class Message>
@@ -195,6 +219,14 @@ struct Answers {
 // this.
 inline constexpr std::size_t kAnswersHeader = 240;
 
+// For a frontend whose last Forward was a CompactForward.
+struct CompactAnswers {
+  Answers answers;                  // But its `outputs` are TicketedOutputs.
+  Incarnation incarnation;          // That gave the tickets.
+  std::optional<Membership> group;  // Once it has changed.
+};
+inline constexpr std::size_t kMoreInCompactAnswers = 9;  // Bytes.
+
 // These Forwards did not arrive, and a later one did.
 struct Missing {
   ForwardNumber first;
@@ -204,7 +236,9 @@ struct Missing {
 struct Downstream {
   std::uint8_t thread = 0;
   SessionNumber session;
-  std::variant<Answers, Missing, HeartbeatReply, InService, WithGroup<Answers>, Fetched> body;
+  std::variant<Answers, Missing, HeartbeatReply, InService, WithGroup<Answers>, Fetched,
+               CompactAnswers>
+      body;
 };
 
 // ---- Between sequencers, by way of a replica (sequencer/detour.h)

@@ -27,9 +27,15 @@ bool FrontendLinks::is_new(FrontendId from, const Forward& forward) const {
 }
 
 void FrontendLinks::received(FrontendId from, const Forward& forward, const RequestCounts& queued,
-                             std::optional<Via> via) {
+                             std::optional<Via> via, BatchEncoding encoding) {
   add_frontend(from);
   Link& link = links_[from.value];
+  // The servers on a detour may be of release 0.4.0.
+  const bool compact = encoding == BatchEncoding::kCompact && !via;
+  const bool goes_on =
+      compact == link.compact && (!compact || forward.incarnation == link.incarnation);
+  if (!goes_on && !link.outputs.empty()) send_answers(from);
+  link.compact = compact;
   link.via = via;
   if (std::exchange(link.incarnation, forward.incarnation) != forward.incarnation) {
     link.received = {};
@@ -68,18 +74,30 @@ void FrontendLinks::deliver(const Certificate& certificate, ByteView outputs) {
     if (!in.ok() || output.body.size() > kMaxOutputBody) continue;
     const ByteView encoded = rest.substr(0, rest.size() - in.rest().size());
     if (output.call != CallId{}) {
-      add_output(frontend_of(output.call), encoded);
+      add_output(frontend_of(output.call), output, encoded);
     } else {
-      for (const FrontendId frontend : known_) add_output(frontend, encoded);
+      for (const FrontendId frontend : known_) add_output(frontend, output, encoded);
     }
   }
 }
 
-void FrontendLinks::add_output(FrontendId to, ByteView encoded) {
+void FrontendLinks::add_output(FrontendId to, const Output& output, ByteView encoded) {
   if (to.value >= kMaxFrontends) return;
-  Bytes& outputs = links_[to.value].outputs;
-  if (outputs.size() + slot_.size() + encoded.size() > kMaxOutputs) send_answers(to);
-  outputs.append(slot_).append(encoded);
+  Link& link = links_[to.value];
+  const std::optional ticket =
+      link.compact ? compact_forwards_.take_ticket(link.incarnation, output) : std::nullopt;
+  const auto put = [&] {
+    if (link.compact) return link.ticketed.put(link.outputs, {certificate_.slot, ticket, output});
+    link.outputs.append(slot_).append(encoded);
+  };
+  const std::size_t room = kMaxOutputs;
+  const std::size_t before = link.outputs.size();
+  put();
+  if (before > 0 && link.outputs.size() + (link.compact ? kMoreInCompactAnswers : 0) > room) {
+    link.outputs.resize(before);
+    send_answers(to);
+    put();
+  }
   note_news(to);
 }
 
@@ -109,12 +127,16 @@ void FrontendLinks::flush(const RequestCounts& answered) {
 void FrontendLinks::send_answers(FrontendId to) {
   Link& link = links_[to.value];
   Answers answers{link.finished, link.outputs.empty() ? Certificate{} : certificate_, link.outputs};
-  if (group_.has_changed()) {
+  if (link.compact) {
+    const std::optional group = group_.has_changed() ? std::optional(group_) : std::nullopt;
+    send(to, CompactAnswers{std::move(answers), link.incarnation, group});
+  } else if (group_.has_changed()) {
     send(to, WithGroup<Answers>{std::move(answers), group_});
   } else {
     send(to, std::move(answers));
   }
   link.outputs.clear();
+  link.ticketed = {};
 }
 
 void FrontendLinks::send(FrontendId to, decltype(Downstream::body) body) {

@@ -6,6 +6,7 @@
 
 #include "nopaxos/network.h"
 #include "protocol/frontend_messages.h"
+#include "sequencer/compact_forwards.h"
 #include "sequencer/courier.h"
 #include "sequencer/detour.h"
 #include "sequencer/request_queue.h"
@@ -19,11 +20,18 @@ class FrontendLinks final : public Courier {
  public:
   FrontendLinks(SessionNumber session, Network& network) : session_(session), network_(network) {}
 
+  // Compact messages wait for cluster version 4, as any new message does.
+  void note_version(ClusterVersion saved) { may_be_compact_ |= saved >= kVersion4; }
+  [[nodiscard]] bool may_be_compact() const { return may_be_compact_; }
+  [[nodiscard]] std::optional<Forward> expand(FrontendId from, const CompactForward& compact) {
+    return compact_forwards_.expand(from, compact);
+  }
+
   // False for a copy, and for a Forward that has already been reported as missing.
   [[nodiscard]] bool is_new(FrontendId from, const Forward& forward) const;
   // The new Forward's requests are the last of the `queued` requests of this session.
   void received(FrontendId from, const Forward& forward, const RequestCounts& queued,
-                std::optional<Via> via = {});
+                std::optional<Via> via = {}, BatchEncoding encoding = BatchEncoding::kPlain);
   void count_by(const Membership& group) override;
   void deliver(const Certificate& certificate, ByteView outputs) override;
   // Sends what has been delivered. That includes all outputs of the first `answered` requests.
@@ -38,10 +46,12 @@ class FrontendLinks final : public Courier {
     bool known = false;
     bool has_news = false;
     std::optional<Via> via;  // The way that the last Forward came.
+    bool compact = false;    // It was a CompactForward, so the answers are compact too.
     Incarnation incarnation;
     ForwardNumber received;
     ByPriority<ForwardNumber> finished;
-    Bytes outputs;  // SlotOutputs that wait for flush().
+    Bytes outputs;  // They wait for flush(): SlotOutputs, or what `ticketed` has written.
+    TicketedOutputs ticketed;
   };
   struct Receipt {
     std::uint64_t queued = 0;
@@ -51,13 +61,15 @@ class FrontendLinks final : public Courier {
     bool awaited = false;  // Otherwise its end is not worth a datagram of its own.
   };
 
-  void add_output(FrontendId to, ByteView encoded);
+  void add_output(FrontendId to, const Output& output, ByteView encoded);
   void note_news(FrontendId frontend);
   void send_answers(FrontendId to);
 
   SessionNumber session_;
   Network& network_;
   std::array<Link, kMaxFrontends> links_;
+  bool may_be_compact_ = false;
+  CompactForwards compact_forwards_;
   std::vector<FrontendId> known_;
   std::vector<FrontendId> with_news_;
   ByPriority<std::deque<Receipt>> receipts_;  // Of the Forwards that are not finished.

@@ -71,6 +71,31 @@ TEST(Reconfiguration, AClusterKeepsTheVersionOfItsFirstDisksUntilItIsFinalized) 
   EXPECT_FALSE(is_granted_now(cluster, "scanner"));
 }
 
+TEST(Reconfiguration, AProxysLinkIsCompactOnlyAfterTheFinalize) {
+  Cluster cluster({.proxies = 1, .disks_version = nopaxos::kVersion3});
+  for (const SequencerHost& each : cluster.sequencers())
+    cluster.trap(touching(each) && with_clients());
+  bool forwards = false;
+  bool answers = false;
+  cluster.trap(carrying<nopaxos::Upstream>([&](const nopaxos::Upstream& up) {
+    forwards |= std::holds_alternative<nopaxos::CompactForward>(up.body);
+    return false;
+  }));
+  cluster.trap(carrying<nopaxos::Downstream>([&](const nopaxos::Downstream& down) {
+    const auto* compact = std::get_if<nopaxos::CompactAnswers>(&down.body);
+    answers |= compact != nullptr && !compact->answers.outputs.empty();
+    return false;
+  }));
+  const CallPtr held = cluster.await(cluster.add_client().acquire("printer"));
+  EXPECT_FALSE(forwards || answers);
+
+  ASSERT_EQ(cluster.leader().finalize(), std::nullopt);
+  cluster.run_for(1s);
+  EXPECT_TRUE(still_held(cluster, held));
+  EXPECT_TRUE(is_granted_now(cluster, "scanner"));
+  EXPECT_TRUE(forwards && answers);
+}
+
 TEST(Reconfiguration, ALeaderUndoesAFinalizeThatOnlyItHad) {
   Cluster cluster({.disks_version = nopaxos::kVersion3});
   bool is_compact = false;

@@ -377,10 +377,18 @@ TEST(Stranded, ALeaderThatCannotWorkWithTheClientsSequencerStepsDown) {
   expect_kept(cluster, leases, 3s, /*sessions=*/0);
 }
 
+// A compact message counts as the plain one, which is the first of its variant.
 Filter with_body(bool upstream, std::size_t body) {
-  if (upstream)
-    return carrying<Upstream>([=](const Upstream& up) { return up.body.index() == body; });
-  return carrying<Downstream>([=](const Downstream& down) { return down.body.index() == body; });
+  if (upstream) {
+    return carrying<Upstream>([=](const Upstream& up) {
+      return (std::holds_alternative<nopaxos::CompactForward>(up.body) ? 0 : up.body.index()) ==
+             body;
+    });
+  }
+  return carrying<Downstream>([=](const Downstream& down) {
+    return (std::holds_alternative<nopaxos::CompactAnswers>(down.body) ? 0 : down.body.index()) ==
+           body;
+  });
 }
 
 TEST(Stranded, ASequencerThatLosesOneKindOfItsFrontendsMessagesCostsNoLease) {

@@ -10,6 +10,7 @@
 #include "base/overloaded.h"
 #include "frontend/frontend.h"
 #include "leases/cost.h"
+#include "protocol/parsed_batch.h"
 #include "wire/codec.h"
 #include "wire/limits.h"
 
@@ -42,7 +43,8 @@ class Rig : public testing::Test, private Outlet {
     CallId call;
     Bytes body;
     Priority priority = Priority::kOrdinary;
-    nopaxos::KeyEpoch key = 0;  // Of its Forward.
+    nopaxos::KeyEpoch key = 0;              // Of its Forward.
+    std::optional<nopaxos::Ticket> ticket;  // If that was compact.
   };
 
   explicit Rig(const nopaxos::FlowSettings& flow = {}) { restart(flow); }
@@ -155,6 +157,7 @@ class Rig : public testing::Test, private Outlet {
 
   // The latest of each that the frontend has sent.
   nopaxos::ForwardNumber last_forward;
+  nopaxos::Incarnation incarnation;  // In a CompactForward.
   std::uint8_t forwarded_to = 0;
   nopaxos::FrontendHeartbeat heartbeat;  // To sequencer 0.
   std::map<nopaxos::ConnectionId, nopaxos::Advice> advice;
@@ -210,6 +213,9 @@ class Rig : public testing::Test, private Outlet {
 
   void to_sequencer(std::uint8_t to, const nopaxos::Upstream& message) override {
     EXPECT_LE(wire::encode(message).size(), wire::kMaxMessage);
+    if (const auto* compact = std::get_if<nopaxos::CompactForward>(&message.body)) {
+      return note_compact(*compact);
+    }
     const auto* forward = std::get_if<nopaxos::Forward>(&message.body);
     if (forward == nullptr) {
       if (to == 0) heartbeat = std::get<nopaxos::FrontendHeartbeat>(message.body);
@@ -222,10 +228,27 @@ class Rig : public testing::Test, private Outlet {
       note_forwarded(forward->requests[priority], priority, forward->key);
   }
 
-  void note_forwarded(ByteView requests, Priority priority, nopaxos::KeyEpoch key) {
+  void note_compact(nopaxos::CompactForward compact) {
+    last_forward = compact.number;
+    incarnation = compact.incarnation;
+    const nopaxos::ParsedBatch batch(compact.batch);
+    for (const nopaxos::Request& request : batch.requests()) {
+      const Priority priority = compact.urgent % 2 == 1 ? Priority::kUrgent : Priority::kOrdinary;
+      compact.urgent /= 2;
+      note_forwarded(wire::encode(request), priority, compact.key,
+                     {{priority, compact.first_tickets[priority]++}});
+    }
+  }
+
+  void note_forwarded(ByteView requests, Priority priority, nopaxos::KeyEpoch key,
+                      std::optional<nopaxos::Ticket> ticket = {}) {
     wire::decode_each<nopaxos::Request>(requests, [&](const nopaxos::Request& request) {
-      Forwarded call{request.caller.connection, as_sent(request.call), Bytes(request.body),
-                     priority, key};
+      Forwarded call{request.caller.connection,
+                     as_sent(request.call),
+                     Bytes(request.body),
+                     priority,
+                     key,
+                     ticket};
       if (call.connection == nopaxos::kFrontendsConnection) {
         listing_ = call;
       } else {

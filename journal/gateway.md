@@ -11,7 +11,7 @@ The monitor had 340 lines of its own around cpp-httplib, which gives each connec
 and closed each connection after one request. Boost.Beast replaced both. Only four files include Beast or Asio. What is still ours is policy:
 
 - Whom to close when full. Behind a load balancer every connection has the same host, so those that never finished a request go first.
-- One step of one TLS handshake for each turn of a loop, with hosts taking turns.
+- One step of one TLS handshake for each turn of a loop, [begun ones first](bugs/a-crowd-never-got-back-in.md), with hosts taking turns.
 - Byte limits over a whole request, chunk framing and empty TLS records included.
 
 Beast refuses a `Content-Length` that is no number. The old loop threw that header away unread.

@@ -184,6 +184,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-full-heap-ended-a-java-client](a-full-heap-ended-a-java-client.md): a full heap ended a Java client for good.
 - [no-release-after-a-failed-hand-off](no-release-after-a-failed-hand-off.md): a lease that could not be passed on was not released.
 - [a-holder-outlived-its-program](a-holder-outlived-its-program.md): `--hold` renewed for ever after its program was killed.
+- [java-used-one-address](java-used-one-address.md): Java tried only the first address of a name, and differed from the native libraries at the edges.
+- [a-crowd-never-got-back-in](a-crowd-never-got-back-in.md): after a restart, a gateway wasted nearly every TLS signature.
 - [slow-lookups-pinned-an-address](slow-lookups-pinned-an-address.md): slow lookups pinned Java to an old address.
 
 ## Disks and histories

@@ -372,6 +372,7 @@ components:
         successor to adopt, and cannot renew, release, transfer or hand off the lease.
     Ttl: {type: integer, format: int64, minimum: 100, default: 10000}
     Millis: {type: integer, format: int64, minimum: 0}
+    Wait: {type: integer, format: int64, minimum: 0, description: More than a year counts as a year.}
     Count: {type: integer, minimum: 0}
     Limit:
       type: integer
@@ -400,7 +401,7 @@ components:
       properties:
         name: {$ref: '#/components/schemas/Name'}
         ttl_ms: {$ref: '#/components/schemas/Ttl'}
-        wait_ms: {$ref: '#/components/schemas/Millis'}
+        wait_ms: {$ref: '#/components/schemas/Wait'}
         limit: {$ref: '#/components/schemas/Limit'}
         value: {$ref: '#/components/schemas/Value'}
         value_base64: {$ref: '#/components/schemas/ValueBase64'}
@@ -427,7 +428,7 @@ components:
       properties:
         handle: {$ref: '#/components/schemas/Handle'}
         names: {type: array, minItems: 1, maxItems: 16384, items: {$ref: '#/components/schemas/Name'}}
-        wait_ms: {$ref: '#/components/schemas/Millis'}
+        wait_ms: {$ref: '#/components/schemas/Wait'}
         if_held_name: {$ref: '#/components/schemas/IfHeldName'}
         if_held_token: {$ref: '#/components/schemas/Decimal'}
 
@@ -625,7 +626,7 @@ components:
         waiter_count: {$ref: '#/components/schemas/Count'}
         holders: {type: array, items: {$ref: '#/components/schemas/Holder'}}
         cordon: {type: string, description: 'Its reason, if the name is cordoned. Absent after a token.'}
-        waiters: {type: array, items: {$ref: '#/components/schemas/Waiter'}}
+        waiters: {type: array, items: {$ref: '#/components/schemas/Waiter'}, description: 'Always present from /v1/waiters.'}
 
     Waiter:
       type: object

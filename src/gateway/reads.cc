@@ -104,9 +104,12 @@ void admit_large_body(Upstream& upstream, const Caller& caller) {
 void serve_read(Upstream& upstream, const Caller& caller, const leases::Request& request) {
   const Instant now = net::now();
   PooledClient& client = upstream.client_for(*caller.pool, now);
+  const auto* inspect = std::get_if<leases::Inspect>(&request);
+  const bool of_waiters = inspect != nullptr && inspect->only_waiters;
   const auto respond =
-      http::contained(caller.exchange, [caller, &client](const client::Reply& reply) {
-        caller.exchange->respond(response_to_read(client, reply));
+      http::contained(caller.exchange, [caller, &client, of_waiters](const client::Reply& reply) {
+        const auto* line = of_waiters ? reply.as<leases::Inspected>() : nullptr;
+        caller.exchange->respond(line ? waiters_response(*line) : response_to_read(client, reply));
       });
   const auto* list = std::get_if<leases::List>(&request);
   list != nullptr ? client.list(*list, now, respond) : client.read(request, now, respond);

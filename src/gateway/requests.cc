@@ -67,6 +67,12 @@ class Fields {
     return Millis(number(name, usual.count(), leases::kWidestLimits.max_ttl.count()));
   }
 
+  // A wait for ever is spelt as a huge number, so this one is cut where a TTL is refused.
+  Millis wait(Millis usual = {}) {
+    const std::uint64_t asked = number("wait_ms", usual.count(), UINT64_MAX);
+    return Millis(std::min<std::uint64_t>(asked, leases::kWidestLimits.max_wait.count()));
+  }
+
   leases::Handle handle(const char* name, bool may_be_saved = false) {
     const std::optional parsed = Handle::parse(text(name));
     if (!parsed) invalid("{} must look like 42-0123456789abcdef", name);
@@ -170,7 +176,7 @@ constexpr auto kWrites = std::to_array<Route<Posted>>({
      }},
     {"/v1/acquire",
      [](Fields& in) -> Posted {
-       return leases::Acquire{in.text("name"), {}, in.terms(), in.millis("wait_ms", {})};
+       return leases::Acquire{in.text("name"), {}, in.terms(), in.wait()};
      }},
     {"/v1/release", [](Fields& in) -> Posted { return leases::Release{in.handle("handle")}; }},
     {"/v1/acquire-all",
@@ -200,9 +206,8 @@ constexpr auto kWrites = std::to_array<Route<Posted>>({
     {"/v1/uncordon", [](Fields& in) -> Posted { return leases::Uncordon{in.text("name")}; }},
     {"/v1/preempt",
      [](Fields& in) -> Posted {
-       return leases::Preempt{
-           {in.text("name"), {}, in.terms(), in.millis("wait_ms", leases::Limits{}.max_wait)},
-           in.victim()};
+       return leases::Preempt{{in.text("name"), {}, in.terms(), in.wait(leases::Limits{}.max_wait)},
+                              in.victim()};
      }},
 });
 
@@ -302,10 +307,8 @@ leases::Relay parse_write(const http::Request& request) {
 
 client::GangRequest parse_gang(const http::Request& request) {
   Fields fields = fields_of_post(request);
-  client::GangRequest gang{fields.handle("handle", /*may_be_saved=*/true),
-                           {},
-                           fields.millis("wait_ms", {}),
-                           fields.condition()};
+  client::GangRequest gang{
+      fields.handle("handle", /*may_be_saved=*/true), {}, fields.wait(), fields.condition()};
   std::vector<Bytes> names;
   for (auto& member : fields.members()) names.push_back(std::move(member.name));
   if (const leases::Problem problem = plan_gang(std::move(names), gang.plan))

@@ -179,6 +179,12 @@ Refusal refusal_for(const leases::Failed& failed) {
 
 http::Response response_for(const Refusal& refusal) { return error_response(refusal); }
 
+http::Response waiters_response(const leases::Inspected& inspected) {
+  Json json = name_json(api::to_public(inspected));
+  json.emplace("waiters", Json::array());  // Unless it has some.
+  return json_response(json);
+}
+
 http::Response response_for(const Gang& gang) {
   Json members = Json::array();
   for (const auto& [name, token] : gang.members)

@@ -14,6 +14,7 @@ namespace tidelock::gateway {
 [[nodiscard]] Refusal refusal_for(const leases::Failed& failed);
 [[nodiscard]] http::Response response_for(const Refusal& refusal);
 [[nodiscard]] http::Response response_for(const Gang& gang);
+[[nodiscard]] http::Response waiters_response(const leases::Inspected& inspected);
 
 // `won` has the handles that the result grants. The write was first sent no sooner than `waited`
 // after the caller's request arrived, so that time does not shorten the lease.

@@ -1,7 +1,6 @@
 #include "http/connection.h"
 
 #include <fmt/core.h>
-#include <poll.h>
 #include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/chunk_encode.hpp>
@@ -80,10 +79,7 @@ class Connection final : public Exchange,
 
   bool was_displaced() const override { return !is_linked(); }
 
-  bool hung_up() override {
-    pollfd asked{transport_.socket().native_handle(), POLLRDHUP, 0};
-    return !transport_.socket().is_open() || ::poll(&asked, 1, 0) > 0;
-  }
+  bool hung_up() override { return transport_.hung_up(); }
 
   void respond(Response response) override {
     if (stage_ != Stage::kHandling) return;  // The request has failed meanwhile.
@@ -119,6 +115,10 @@ class Connection final : public Exchange,
   }
 
   void time_out() override {
+    const Instant now = net::now();
+    if (stage_ < Stage::kHandling &&
+        now < accepted_at_ + transport_.time_queued(now) + around_.settings.io_timeout)
+      return;
     // A write can take long though its reader never pauses, since Linux wakes a writer only once a
     // third of the socket's buffer is free.
     if (stage_ == Stage::kAnswering &&
@@ -279,6 +279,7 @@ class Connection final : public Exchange,
   beast::flat_buffer unparsed_;
   std::optional<RequestReader> reader_;
   Stage stage_ = Stage::kNew;
+  Instant accepted_at_ = net::now();
   Instant idle_since_;
   bool too_slow_ = false;
   std::optional<Budget::Place> large_body_;

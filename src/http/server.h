@@ -57,8 +57,8 @@ struct Settings {
   std::size_t max_header_bytes = 32 << 10;
   std::size_t max_body_bytes = 16 << 10;
   std::size_t max_large_body_bytes = 1 << 20;
-  // For a handshake and its first request, for each later request from its first byte, and for the
-  // client to take any more of a response.
+  // For a handshake and its first request, less their wait for the server; for each later request
+  // from its first byte; and for the client to take any more of a response.
   Duration io_timeout = 5s;
   Duration idle_timeout =
       2min;         // Between requests. Load balancers usually close theirs after 60 s.

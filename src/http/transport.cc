@@ -1,13 +1,14 @@
 #include "http/transport.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <unistd.h>
-#include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
 #include <fstream>
 
 #include "base/error.h"
+#include "net/clock.h"
 #include "net/descriptor.h"
 
 namespace tidelock::http {
@@ -48,32 +49,29 @@ asio::ssl::context load_tls(const Listen& listen) {
   return tls;
 }
 
-void HandshakeQueue::add(const Bytes& host, Step step) {
-  if (steps_.empty()) asio::post(io_, [this] { take_step(); });
-  steps_.emplace(host, std::move(step));
-}
-
-// Closed connections use up no turn, or they could pile up here faster than they left.
-void HandshakeQueue::take_step() {
-  for (bool taken = false; !taken && !steps_.empty();) {
-    const auto next = steps_.upper_bound(last_host_);
-    const auto step = steps_.extract(next == steps_.end() ? steps_.begin() : next);
-    taken = step.mapped()();
-    if (taken) last_host_ = step.key();
-  }
-  if (!steps_.empty()) asio::post(io_, [this] { take_step(); });
-}
-
 void Transport::PacedSocket::async_read_some(asio::mutable_buffer into, Done done) {
   if (ErrorCode ignored; ::BIO_number_read(records) > allowed) close(ignored);
   if (queue == nullptr) return Socket::async_read_some(into, std::move(done));
   async_wait(wait_read, [this, into, done = std::move(done)](ErrorCode error) mutable {
     if (error) return done(error, 0);
-    queue->add(host, [this, into, done = std::move(done)]() mutable {
+    queued_at = net::now();
+    const bool has_begun = ::BIO_number_written(records) > 0;
+    queue->add(host, has_begun, [this, into, done = std::move(done), has_begun]() mutable {
+      queued_before += net::now() - *std::exchange(queued_at, std::nullopt);
+      if (ErrorCode ignored; !has_begun && hung_up()) close(ignored);  // Spare the signature.
       Socket::async_read_some(into, std::move(done));
       return is_open();
     });
   });
+}
+
+bool Transport::PacedSocket::hung_up() {
+  pollfd asked{native_handle(), POLLRDHUP, 0};
+  return !is_open() || ::poll(&asked, 1, 0) > 0;
+}
+
+Duration Transport::time_queued(Instant now) const {
+  return socket_.queued_before + (now - socket_.queued_at.value_or(now));
 }
 
 void Transport::shake_hands(asio::ssl::context& tls, HandshakeQueue& queue, const Bytes& host,

@@ -7,10 +7,10 @@
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/ssl/stream.hpp>
 
-#include <map>
 #include <optional>
 
 #include "base/bytes.h"
+#include "http/handshake_queue.h"
 #include "http/server.h"
 
 namespace tidelock::http {
@@ -21,24 +21,6 @@ using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::execut
 
 // Throws Error unless the files are a certificate chain and its key.
 [[nodiscard]] asio::ssl::context load_tls(const Listen& listen);
-
-// A step of a TLS handshake can take a millisecond. So a loop takes one step between two looks at
-// its sockets, and the clients' hosts take turns.
-class HandshakeQueue {
- public:
-  using Step = absl::AnyInvocable<bool()>;  // False if its connection has closed meanwhile.
-
-  explicit HandshakeQueue(asio::io_context& io) : io_(io) {}
-
-  void add(const Bytes& host, Step step);
-
- private:
-  void take_step();
-
-  asio::io_context& io_;
-  std::multimap<Bytes, Step> steps_;  // Those of one host are in order.
-  Bytes last_host_;
-};
 
 // One operation at a time. `done` must keep the transport alive.
 class Transport {
@@ -55,6 +37,10 @@ class Transport {
   void write(asio::const_buffer all, Done done);
   // How long ago the kernel last sent data, which it does only as the peer makes room.
   [[nodiscard]] Duration time_since_progress();
+  // How long its handshake has waited for the server, which is no fault of the client's.
+  [[nodiscard]] Duration time_queued(Instant now) const;
+  // Whether the peer has closed its side, or its host no longer answers. Asks the kernel.
+  [[nodiscard]] bool hung_up() { return socket_.hung_up(); }
 
   [[nodiscard]] Socket& socket() { return socket_; }
 
@@ -64,8 +50,11 @@ class Transport {
     explicit PacedSocket(Socket socket) : Socket(std::move(socket)) {}
 
     void async_read_some(asio::mutable_buffer into, Done done);
+    [[nodiscard]] bool hung_up();
 
     HandshakeQueue* queue = nullptr;  // During the handshake.
+    std::optional<Instant> queued_at;
+    Duration queued_before{};
     Bytes host;
     BIO* records = nullptr;
     std::uint64_t allowed = 0;  // In all, since the connection began.

@@ -119,3 +119,13 @@ class Waits(WithGateway):
             self.call.await_waiters(name, 0)
         process.send_signal(signal.SIGCONT)
         self.assertEqual([Answer(wait.getresponse()).status for wait in waits], [200] * 4)
+
+    def test_a_wait_may_be_endless_and_a_line_may_be_empty(self) -> None:
+        held = self.call.must("acquire", name="a", ttl_ms=LONG)
+        self.assertEqual(self.call.must("waiters", name="a")["waiters"], [])
+        waiting = self.background.submit(self.call.must, "acquire", name="a", wait_ms=2**63 - 1)
+        self.call.await_waiters("a", 1)
+        self.call.must("release", handle=held["handle"])
+        self.call.must(
+            "acquire-gang", handle=waiting.result()["handle"], names=["b"], wait_ms=2**53
+        )

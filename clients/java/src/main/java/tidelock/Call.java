@@ -4,6 +4,7 @@ import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -203,7 +204,7 @@ final class Call {
     if (wait.isZero()) {
       return gateway.send(request, gateway.attemptTimeout, type);
     }
-    Duration inLine = wait.compareTo(gateway.retryFor) < 0 ? wait : gateway.retryFor;
+    Duration inLine = Collections.min(List.of(wait, gateway.attemptTimeout.multipliedBy(2)));
     return gateway.sendWait(request, gateway.attemptTimeout.plus(inLine), type);
   }
 
@@ -239,6 +240,9 @@ final class Call {
       throws TidelockException, InterruptedException {
     attempts = 0;
     for (long backoff = 10;; backoff = Math.min(2 * backoff, MAX_BACKOFF_MS)) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException(); // Before the request, which could still win a lease.
+      }
       try {
         attempts++;
         return attempt.run();

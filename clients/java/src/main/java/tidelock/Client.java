@@ -220,7 +220,15 @@ public final class Client {
       lease.close();
       throw TokenOrder.refusal();
     }
-    if (lease.start(call, autoRenew)) {
+    boolean isHeld = false;
+    try {
+      isHeld = lease.start(call, autoRenew);
+    } finally {
+      if (!isHeld && Call.isReversible(path)) {
+        gateway.sendUnawaited("release", Map.of("handle", grant.handle()));
+      }
+    }
+    if (isHeld) {
       call.settle();
       return lease;
     }
@@ -229,10 +237,6 @@ public final class Client {
       if (call.resumed()) {
         throw new TidelockException("gone", false, "what an earlier call had won has expired");
       }
-    }
-    if (Call.isReversible(path)) {
-      gateway.begin(gateway.post("release", Map.of("handle", grant.handle())))
-          .closeAfter(gateway.retryFor);
     }
     return null;
   }

@@ -10,6 +10,17 @@ import java.time.Instant;
  * still while the machine is suspended, and the date can be set back.
  */
 record Deadline(long nanos, Instant date) {
+  /** What an endless time is cut to. Sums of a few still fit a long of nanoseconds. */
+  private static final Duration ENDLESS = Duration.ofDays(20 * 365);
+
+  /** For a time of the program's, which may be ChronoUnit.FOREVER's, or its negation. */
+  static Duration bounded(Duration time) {
+    if (time.compareTo(ENDLESS) > 0) {
+      return ENDLESS;
+    }
+    return time.compareTo(ENDLESS.negated()) < 0 ? ENDLESS.negated() : time;
+  }
+
   static Deadline now() {
     return new Deadline(System.nanoTime(), Instant.now());
   }

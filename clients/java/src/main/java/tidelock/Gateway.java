@@ -5,6 +5,7 @@ import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -14,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +34,9 @@ final class Gateway {
   /** A lease or a ticket runs out while one of these is delayed. */
   static final Set<String> URGENT =
       Set.of("renew", "release", "transfer", "redeem", "hand-off", "adopt");
+
+  /** However long a call may retry, it leaves a gateway that has hung. */
+  private static final Duration LONGEST_ATTEMPT = Duration.ofSeconds(30);
 
   interface Attempt<T> {
     T run() throws TidelockException, InterruptedException;
@@ -53,8 +58,8 @@ final class Gateway {
 
   Gateway(URI url, Path keyFile, HttpClient.Builder http, Duration retryFor) throws IOException {
     this.base = url.toString().replaceFirst("/*$", "/v1/");
-    this.retryFor = retryFor;
-    this.attemptTimeout = retryFor.dividedBy(2);
+    this.retryFor = Deadline.bounded(retryFor);
+    this.attemptTimeout = Collections.min(List.of(this.retryFor.dividedBy(2), LONGEST_ATTEMPT));
     this.key = new CurrentKey(keyFile);
     HostName host = HostName.of(url, http);
     this.urgent = new Transport(http, URI.create(base), host);
@@ -84,6 +89,11 @@ final class Gateway {
     HttpRequest built = request.build();
     boolean isUrgent = URGENT.contains(built.uri().toString().substring(base.length()));
     return (isUrgent ? urgent : ordinary).begin(built, HttpResponse.BodyHandlers.ofString());
+  }
+
+  /** For a request that gives a lease up, and whose answer nobody awaits. */
+  void sendUnawaited(String path, Map<String, ?> body) {
+    begin(post(path, body)).closeAfter(retryFor);
   }
 
   /** The timeout covers everything from looking up the host to the answer's last byte. */
@@ -120,7 +130,7 @@ final class Gateway {
           sent.get(sent.size() - 1).reportSilence();
         }
         if (end.nanosLeft() <= 0) {
-          throw unavailable(first.request, "timed out after " + attemptTimeout.toMillis() + " ms");
+          throw unavailable(first, "timed out after " + attemptTimeout.toMillis() + " ms");
         }
         onCopy.run();
         Transport.Exchange<String> copy = begin(request);
@@ -132,7 +142,7 @@ final class Gateway {
         });
       }
     } catch (ExecutionException broken) {
-      throw unavailable(first.request, broken.getCause().toString());
+      throw unavailable(first, broken.getCause().toString());
     } finally {
       sent.forEach(Transport.Exchange::close);
     }
@@ -146,10 +156,10 @@ final class Gateway {
       return decode(
           exchange.request, exchange.answer.get(timeout.toNanos(), TimeUnit.NANOSECONDS), type);
     } catch (ExecutionException broken) {
-      throw unavailable(exchange.request, broken.getCause().toString());
+      throw unavailable(exchange, broken.getCause().toString());
     } catch (TimeoutException silence) {
       exchange.reportSilence();
-      throw unavailable(exchange.request, "timed out after " + timeout.toMillis() + " ms");
+      throw unavailable(exchange, "timed out after " + timeout.toMillis() + " ms");
     }
   }
 
@@ -181,6 +191,12 @@ final class Gateway {
     return new TidelockException(failure.code(), !failure.outcome().equals("not_executed"),
         failure.error(),
         request.headers().firstValue("Authorization").orElseThrow().substring("Bearer ".length()));
+  }
+
+  TidelockException unavailable(Transport.Exchange<?> exchange, String why) {
+    InetAddress address = exchange.address;
+    return unavailable(
+        exchange.request, address == null ? why : address.getHostAddress() + ": " + why);
   }
 
   TidelockException unavailable(HttpRequest request, String why) {

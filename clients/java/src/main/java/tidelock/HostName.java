@@ -18,7 +18,7 @@ import javax.net.ssl.SSLParameters;
 /**
  * The host name in a client's URL. The JDK looks that up for every request, even one that has a
  * connection, and on the thread that begins the request. So requests by name begin on a thread that
- * may hang, and while lookups fail or hang, requests go to the last address that reached a gateway.
+ * may hang, and while lookups fail or hang, requests go to an address that reached a gateway.
  */
 final class HostName {
   private static final ThreadLocal<Boolean> RUNS_NEXT_STEP = ThreadLocal.withInitial(() -> false);
@@ -26,10 +26,7 @@ final class HostName {
   private final String name;
   private final SSLParameters programsTls;
   private final ScheduledThreadPoolExecutor lookups = Transport.startThread("tidelock-names", this);
-  /** The address that was last offered for {@link #lastAddress}. */
-  volatile InetAddress candidate;
-  /** Null until a gateway has answered a request that had an address in place of the name. */
-  volatile InetAddress lastAddress;
+  final Addresses addresses = new Addresses();
 
   private HostName(String name, SSLParameters programsTls) {
     this.name = name;
@@ -72,17 +69,22 @@ final class HostName {
     };
   }
 
-  /** Gives `send` the name's address, or null if it has none. `send` may begin one request. */
-  Future<?> lookUp(Consumer<InetAddress> send) {
+  /** Gives `send` the name's addresses, if it has any. `send` may begin one request. */
+  Future<?> lookUp(Consumer<List<InetAddress>> send) {
     return lookups.submit(() -> {
-      InetAddress address;
+      List<InetAddress> found;
       try {
-        address = InetAddress.getByName(name);
+        found = List.of(InetAddress.getAllByName(name));
       } catch (UnknownHostException failure) {
-        address = null;
+        found = List.of();
       }
+      addresses.noteLookup(found);
       RUNS_NEXT_STEP.set(true);
-      send.accept(address);
+      try {
+        send.accept(found);
+      } finally {
+        RUNS_NEXT_STEP.set(false);
+      }
     });
   }
 

@@ -103,6 +103,9 @@ public final class Lease implements AutoCloseable {
         withdraw("hand-off");
       }
       throw failure;
+    } catch (InterruptedException interrupt) {
+      gateway.sendUnawaited("hand-off", handle); // A second one changes nothing.
+      throw interrupt;
     }
   }
 
@@ -124,6 +127,9 @@ public final class Lease implements AutoCloseable {
       if (!anEarlierAttemptMayHaveWorked) {
         throw failure;
       }
+    } catch (InterruptedException interrupt) {
+      gateway.sendUnawaited("release", handle); // Only the wait for its answer ends.
+      throw interrupt;
     }
   }
 

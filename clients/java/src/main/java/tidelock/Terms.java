@@ -12,6 +12,12 @@ import java.time.Duration;
  * @param autoRenew whether the lease renews itself until it is released
  */
 public record Terms(Duration ttl, Duration maxWait, int limit, String value, boolean autoRenew) {
+  /** Any wait is allowed, however long. */
+  public Terms {
+    ttl = Deadline.bounded(ttl);
+    maxWait = Deadline.bounded(maxWait);
+  }
+
   /** An exclusive lease that renews itself, if it can be had at once. */
   public static Terms ofTtl(Duration ttl) {
     return new Terms(ttl, Duration.ZERO, 1, "", true);

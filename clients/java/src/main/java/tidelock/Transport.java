@@ -12,7 +12,9 @@ import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpResponse.ResponseInfo;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -145,8 +147,8 @@ final class Transport {
     }
   }
 
-  /** `resolved` is null unless the request went by the host's name, which had that address. */
-  private record Sent(CompletableFuture<?> response, InetAddress resolved) {}
+  /** `address` is null unless this transport chose one of the host's. */
+  private record Sent(CompletableFuture<?> response, InetAddress address) {}
 
   private <T> CompletableFuture<Sent> dispatch(HttpRequest request, BodyHandler<T> reader) {
     if (selector != null && !selector.isAlive()) {
@@ -157,23 +159,24 @@ final class Transport {
     }
     CompletableFuture<Sent> sent = new CompletableFuture<>();
     AtomicBoolean hasBegun = new AtomicBoolean();
-    Consumer<InetAddress> send = resolved -> {
-      InetAddress last = host.lastAddress;
+    Consumer<List<InetAddress>> send = found -> {
       if (!sent.isDone() && !hasBegun.getAndSet(true)) {
+        Addresses.Choice choice = host.addresses.choose(found);
         var response = http.sendAsync(
-            resolved == null && last != null ? HostName.to(last, request) : request, reader);
-        if (!sent.complete(new Sent(response, resolved))) {
+            choice.isByName() ? request : HostName.to(choice.address(), request), reader);
+        if (!sent.complete(new Sent(response, choice.address()))) {
           loop.execute(() -> response.cancel(true));
         }
-      } else {
-        remember(resolved); // If every lookup is slow, no request ever goes by the name.
+      }
+      if (found.size() > 1) {
+        probeNewAddresses(); // So that another is known by the time that the first has hung.
       }
     };
     Future<?> lookup = host.lookUp(send);
     sent.whenComplete((result, failure) -> lookup.cancel(false));
-    if (host.lastAddress != null) {
+    if (host.addresses.knowsAGateway()) {
       Future<?> timer =
-          loop.schedule(() -> send.accept(null), SLOW_LOOKUP_MS, TimeUnit.MILLISECONDS);
+          loop.schedule(() -> send.accept(List.of()), SLOW_LOOKUP_MS, TimeUnit.MILLISECONDS);
       sent.whenComplete((result, failure) -> timer.cancel(false));
     }
     return sent;
@@ -183,20 +186,18 @@ final class Transport {
    * A request to an address has that as its Host header, by which a load balancer may pass it to
    * another service. So no key goes to an address before a request without one has met a gateway.
    */
-  private void remember(InetAddress address) {
-    if (address == null || address.equals(host.lastAddress) || address.equals(host.candidate)) {
-      return;
+  private void probeNewAddresses() {
+    for (InetAddress address : host.addresses.takeUnprobed()) {
+      Exchange<String> probe = begin(HostName.to(address, harmless), BodyHandlers.ofString());
+      probe.closeAfter(Duration.ofSeconds(5));
+      probe.answer.whenComplete((answer, failure) -> {
+        if (failure != null || answer.status() >= 500) {
+          loop.schedule(() -> host.addresses.probeAgain(address), 1, TimeUnit.SECONDS);
+        } else if (answer.status() == 401 && answer.body().contains("\"not_executed\"")) {
+          host.addresses.noteGateway(address);
+        }
+      });
     }
-    host.candidate = address;
-    Exchange<String> probe = begin(HostName.to(address, harmless), BodyHandlers.ofString());
-    probe.closeAfter(Duration.ofSeconds(5));
-    probe.answer.whenComplete((answer, failure) -> {
-      if (failure != null) {
-        loop.schedule(() -> host.candidate = null, 1, TimeUnit.SECONDS);
-      } else if (answer.status() == 401 && answer.body().contains("\"not_executed\"")) {
-        host.lastAddress = address;
-      }
-    });
   }
 
   /** One request and its whole answer. Whoever begins an exchange must close it by a deadline. */
@@ -205,6 +206,7 @@ final class Transport {
     final Deadline began = Deadline.now();
     final CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
     final CountDownLatch turn = new CountDownLatch(1);
+    volatile InetAddress address; // As in Sent.
     private final BodyHandler<T> reader;
     // Only the loop uses these two.
     private CompletableFuture<Sent> sending;
@@ -220,6 +222,7 @@ final class Transport {
      * the idle ones too. So later requests use none of those.
      */
     void reportSilence() {
+      report(/* hasFailed= */ true);
       loop.execute(() -> {
         if (drops == dropsWhenSent) {
           dropIdleConnections();
@@ -258,12 +261,36 @@ final class Transport {
       dropsWhenSent = drops;
       mostIdleConnections.updateAndGet(idle -> Math.max(idle - 1, 0));
       sending = dispatch(request, this::read);
-      sending.thenCompose(Sent::response).whenComplete((response, failure) -> {
-        if (failure != null) {
-          loop.execute(() -> answer.completeExceptionally(failure));
+      sending
+          .thenCompose(sent -> {
+            address = sent.address();
+            return sent.response();
+          })
+          .whenComplete((response, failure) -> {
+            if (failure != null) {
+              loop.execute(() -> fail(failure));
+            }
+          });
+    }
+
+    private void fail(Throwable failure) {
+      if (!answer.isDone()) { // Otherwise this client closed it.
+        report(/* hasFailed= */ true);
+        answer.completeExceptionally(
+            failure instanceof CompletionException ? failure.getCause() : failure);
+      }
+    }
+
+    /** It comes before the answer, so that a retry goes to another address. */
+    private void report(boolean hasFailed) {
+      if (address != null) {
+        if (hasFailed) {
+          host.addresses.noteFailure(address, began.nanos());
+        } else {
+          host.addresses.noteAnswer(address, began.nanos());
         }
-      });
-      sending.thenAcceptBoth(answer, (sent, whole) -> remember(sent.resolved()));
+        probeNewAddresses();
+      }
     }
 
     /** The future of sendAsync completes in the common pool, which the program's work can fill. */
@@ -271,6 +298,7 @@ final class Transport {
       return BodySubscribers.mapping(reader.apply(head), body -> {
         mostIdleConnections.incrementAndGet();
         latestAnswerNanos = System.nanoTime() - began.nanos();
+        report(head.statusCode() >= 500);
         answer.complete(new Answer<>(head.statusCode(), body));
         return body;
       });

@@ -112,7 +112,7 @@ public final class Watch implements AutoCloseable {
         exchange.reportSilence();
       }
       if (line == null || line.isEmpty()) {
-        throw gateway.unavailable(request, "the stream of changes has stopped");
+        throw gateway.unavailable(exchange, "the stream of changes has stopped");
       }
       subscription.join().request(1);
       return line.get();

@@ -1,0 +1,92 @@
+package tidelock;
+
+import static org.junit.Assert.assertEquals;
+import static org.junit.Assert.assertThrows;
+import static tidelock.ClientTest.KEY;
+import static tidelock.ClientTest.LONG;
+import static tidelock.ClientTest.URL;
+
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.Rule;
+import org.junit.Test;
+import org.junit.function.ThrowingRunnable;
+import org.junit.rules.TemporaryFolder;
+import org.junit.rules.Timeout;
+
+/** Where Java does as the native libraries do. It uses the cluster of ClientTest. */
+public final class EdgesTest {
+  private static final Duration FOREVER = ChronoUnit.FOREVER.getDuration();
+
+  @Rule public final Timeout timeout = Timeout.seconds(90);
+  @Rule public final TemporaryFolder folder = new TemporaryFolder();
+
+  private static void interrupted(ThrowingRunnable call) {
+    Thread.currentThread().interrupt();
+    assertThrows(InterruptedException.class, call);
+  }
+
+  @Test
+  public void everyAddressOfANameIsTried() throws Exception {
+    Path hosts = folder.newFile().toPath();
+    KeepingTest.run(
+        "java", "-Djdk.net.hosts.file=" + hosts, "tidelock.SeveralAddresses", hosts.toString());
+  }
+
+  @Test
+  public void anInterruptedThreadAsksForNothing() throws Exception {
+    Client client = new Client(URL, KEY);
+    for (int i = 0; i < 200; i++) {
+      String name = "edges/unasked/" + i;
+      interrupted(() -> client.acquire(name, LONG));
+    }
+    assertEquals(List.of(), client.list("edges/unasked/"));
+  }
+
+  @Test
+  public void anInterruptedThreadStillReleases() throws Exception {
+    Client client = new Client(URL, KEY);
+    interrupted(client.acquire("edges/released", LONG)::release);
+    client.acquire("edges/released", LONG.waiting(Duration.ofSeconds(30))).close();
+  }
+
+  @Test
+  public void anInterruptedThreadStillHandsOff() throws Exception {
+    Client client = new Client(URL, KEY);
+    Lease lease = client.acquire("edges/handed", LONG);
+    interrupted(lease::handOff);
+    assertThrows(TidelockException.class, () -> {
+      while (true) {
+        lease.renew();
+      }
+    });
+    try (Lease adopted = client.adopt(lease.handle())) {
+      assertEquals(lease.token(), adopted.token());
+    }
+  }
+
+  @Test
+  public void aWaitAndTheRetriesMayBeEndless() throws Exception {
+    Client client = new Client(URL, KEY, HttpClient.newBuilder(), FOREVER);
+    Lease held = client.acquire("edges/endless", LONG.waiting(Duration.ofMillis(Long.MAX_VALUE)));
+    FutureTask<Lease> next =
+        new FutureTask<>(() -> client.acquire("edges/endless", LONG.waiting(FOREVER)));
+    new Thread(next).start();
+    while (!next.isDone() && client.get("edges/endless").waiterCount() == 0) {
+      Thread.sleep(10);
+    }
+    held.release();
+    next.get().release();
+  }
+
+  @Test
+  public void anEndlessTtlIsRefusedAsInvalid() throws Exception {
+    Client client = new Client(URL, KEY);
+    ThrowingRunnable call = () -> client.acquire("edges/eternal", Terms.ofTtl(FOREVER));
+    assertEquals("invalid", assertThrows(TidelockException.class, call).code());
+  }
+}

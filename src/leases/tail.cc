@@ -83,8 +83,8 @@ void TailReader::read(const nopaxos::Request& request) {
 // A leader proposes a configuration only once the one before it is saved.
 void TailReader::read(const nopaxos::ClusterConfig& config) {
   if (config.number <= saved_.number) return;
-  if (doubted_) saved_ = *doubted_;
-  doubted_ = config;
+  if (!is_beyond_hole_ && !doubted_.empty()) saved_ = std::exchange(doubted_, {}).back();
+  doubted_.push_back(config);
 }
 
 Tail TailReader::tail() const {
@@ -96,7 +96,7 @@ Tail TailReader::tail() const {
 
 Tail tail_of_snapshot(const std::vector<Cordon>& cordons, std::vector<Principal> accounts,
                       const nopaxos::ClusterConfig& config) {
-  Tail tail{.doubted = config, .accounts = std::move(accounts), .is_snapshot = true};
+  Tail tail{.doubted = {config}, .accounts = std::move(accounts), .is_snapshot = true};
   for (const Cordon& cordon : cordons)
     tail.names.push_back({cordon.name, kOperator, cordon.reason});
   return tail;
@@ -106,8 +106,8 @@ std::vector<nopaxos::ClusterConfig> possible_configs(std::span<const Tail> tails
   const auto number = [](const Tail& tail) { return tail.saved.number; };
   std::vector configs{std::ranges::max_element(tails, {}, number)->saved};
   for (const Tail& tail : tails) {
-    if (tail.doubted && (tail.is_snapshot || tail.doubted->number > configs.front().number)) {
-      configs.push_back(*tail.doubted);
+    for (const nopaxos::ClusterConfig& doubted : tail.doubted) {
+      if (tail.is_snapshot || doubted.number > configs.front().number) configs.push_back(doubted);
     }
   }
   return configs;

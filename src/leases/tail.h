@@ -6,7 +6,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <span>
 #include <utility>
@@ -27,9 +26,9 @@ struct Tail {
   };
   std::vector<Name> names;
   std::vector<Bytes> principals;
-  nopaxos::ClusterConfig saved;                   // The latest that the log proves to be saved,
-  std::optional<nopaxos::ClusterConfig> doubted;  // and the one after that.
-  std::vector<Principal> accounts;                // Of that state, if this is its replica's.
+  nopaxos::ClusterConfig saved;                 // The latest that the log proves to be saved,
+  std::vector<nopaxos::ClusterConfig> doubted;  // and those after that.
+  std::vector<Principal> accounts;              // Of that state, if this is its replica's.
   // An earlier attempt has replaced this log by a first snapshot, which no group has served from.
   // So `names` are all of its cordons, and whatever differs in `accounts` counts as mentioned.
   bool is_snapshot = false;
@@ -42,13 +41,17 @@ class TailReader {
 
   void read(const nopaxos::Request& request);
   void read(const nopaxos::ClusterConfig& config);
+  // What is read from now on lies beyond damage. It may be of a log that has replaced the one
+  // before, or was replaced itself, so it proves no configuration to be saved.
+  void pass_hole() { is_beyond_hole_ = true; }
   [[nodiscard]] Tail tail() const;
 
  private:
   std::map<std::pair<Bytes, nopaxos::Credential>, Bytes> reasons_;
   std::set<Bytes> principals_;
   nopaxos::ClusterConfig saved_;
-  std::optional<nopaxos::ClusterConfig> doubted_;
+  std::vector<nopaxos::ClusterConfig> doubted_;
+  bool is_beyond_hole_ = false;
 };
 
 [[nodiscard]] Tail tail_of_snapshot(const std::vector<Cordon>& cordons,

@@ -61,14 +61,6 @@ def cordon_unheard(site: Site, machine: Machine, first: Callable[[str], object] 
     return str(need(within(40, attempt), "that disk lacks the cordon"))
 
 
-def retune(site: Site, settings: str) -> None:
-    for machine in site.servers():
-        machine.stop()
-        machine.edit("[tuning]\n", f"[tuning]\n{settings}\n")
-    for machine in site.servers():
-        machine.start()
-
-
 def offer(desk: Machine) -> str:
     return str(need(within(40, lambda: "--confirm" in (said := desk.cli("accept-loss").stderr) and said), "no offer"))
 
@@ -162,7 +154,7 @@ def deposed_leader(lifts: bool, is_saved: bool = False) -> None:
     """
     site = Site(max_ttl="1s")
     desk, name = site.desk, fresh_name()
-    retune(site, 'failure_timeout = "1s"')  # So the leader goes on for a while without its followers.
+    site.retune('failure_timeout = "1s"')  # So the leader goes on for a while without its followers.
     desk.must("wait-healthy")
     desk.must("set-principal", "default", "--admin", "")
     client = tidelock.Client(dataclasses.replace(tidelock.Config.load(desk.config), retry_for=1, resolve_for=30))
@@ -241,7 +233,7 @@ def long_and_on_disk() -> None:
     for name in names:
         client.cordon(name)
     time.sleep(0.5)
-    retune(site, f"halt_at_slot = {halt_at}\nresident_log_bytes = 0")
+    site.retune(f"halt_at_slot = {halt_at}\nresident_log_bytes = 0")
     listed = accept_loss(desk)
     shown = desk.must("list", "--json")
     missing = [name for name in names if name not in listed or name not in shown]

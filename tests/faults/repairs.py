@@ -1,12 +1,14 @@
 """B15, D50, O8, U7: damaged disks together with a lift, an accepted loss and a rotation of the cluster key."""
+import contextlib
 import json
 import os
 import signal
 import sys
+import threading
 import time
 from pathlib import Path
 
-from lab import BINARY, ROOT, finish, heal, need, shell, verdict, within
+from lab import BINARY, ROOT, finish, heal, need, shell, tidelock, verdict, within
 from separate_files import Machine, Site
 
 
@@ -27,6 +29,11 @@ def damage(machine: Machine, text: str) -> None:
         with file.open("r+b") as journal:
             journal.seek(at)
             journal.write(b"#")
+
+
+def write_to(machine: Machine, desk: Machine, name: str) -> tuple[Path, int]:
+    desk.must("acquire", name, "--ttl", "1s")
+    return need(within(20, lambda: places_of(machine, name)), f"the disk lacks {name}")[0]
 
 
 def acquire_some(site: Site, count: int) -> dict[str, int]:
@@ -115,17 +122,13 @@ def loss_after_a_raise() -> None:
     site = Site(max_ttl="10m")
     desk, (hurt, *emptied) = site.desk, site.replicas
 
-    def write(name: str) -> tuple[Path, int]:
-        desk.must("acquire", name, "--ttl", "1s")
-        return need(within(20, lambda: places_of(hurt, name)), f"the disk lacks {name}")[0]
-
-    file, start_of_hole = write("before-the-raise")
+    file, start_of_hole = write_to(hurt, desk, "before-the-raise")
     desk.must("set-limit", "max_ttl", "1h")
-    same_file, end_of_hole = write("after-the-raise")
+    same_file, end_of_hole = write_to(hurt, desk, "after-the-raise")
     need(file == same_file, "the journal went on in another file")
     desk.must("set-principal", "default", "--max-ttl", "1h")
     desk.must("acquire", "long", "--ttl", "1h")
-    write("last-entry")
+    write_to(hurt, desk, "last-entry")
     cut_power(site)
     with file.open("r+b") as journal:
         journal.seek(start_of_hole)
@@ -137,6 +140,97 @@ def loss_after_a_raise() -> None:
     site.accept_loss()
     refused = desk.cli("shorten-wait", "--longest-ttl", "30m")
     verdict(refused.returncode != 0 and "3600000 ms" in refused.stderr, f"shorten-wait said: {refused.stdout} {refused.stderr}")
+
+
+def go_on_from(hurt: Machine, site: Site, *bad_entries: str) -> None:
+    """The power fails, every other disk is gone, and that of `hurt` has a bad byte in each of these entries."""
+    write_to(hurt, site.desk, "last-entry")
+    cut_power(site)
+    for entry in bad_entries:
+        damage(hurt, entry)
+    for machine in site.replicas:
+        if machine is not hurt:
+            machine.lose_disk()
+    start(site.servers())
+    need(hurt.says("repairing the disk"), "no repair began")
+
+
+def loss_after_two_limits() -> None:
+    """After the hole a limit is lowered, and then raised. Only the lost disks knew whether the raise was saved."""
+    site = Site()
+    desk, hurt = site.desk, site.replicas[0]
+    write_to(hurt, desk, "early-entry")
+    time.sleep(0.5)  # So the disk knows of saved writes.
+    write_to(hurt, desk, "bad-entry")
+    for count in (5000, 6000):
+        desk.must("set-limit", "max_leases", count)
+    go_on_from(hurt, site, "bad-entry")
+    site.accept_loss()
+    limits = desk.must("limits", "--json")
+    verdict('"max_leases":5000,' in limits, limits)
+
+
+def loss_after_a_removal(answers: bool) -> None:
+    """M4: a replica is removed after the hole, and the operator who recovers has a file from before that."""
+    site = Site(replicas=5)
+    desk, hurt, removed = site.desk, site.replicas[0], site.replicas.pop()
+    site.desk = Machine().copy_from(desk)
+    write_to(hurt, desk, "early-entry")
+    time.sleep(0.5)  # So the disk knows of saved writes.
+    write_to(hurt, desk, "bad-entry")
+    removed.lose_power()
+    desk.must("remove-replica", removed.index)
+    go_on_from(hurt, site, "bad-entry")
+    if answers:
+        removed.lose_disk()
+        removed.start()
+        site.accept_loss()
+    else:
+        site.accept_loss("--destroyed", f"replica-{removed.index}")
+        removed.start()
+    exits = within(10, lambda: removed.process.poll() is not None)
+    replicas = list(site.desk.members("replica"))
+    verdict(exits and replicas == [0, 1, 2, 3], f"the removed replica exits: {exits}; the replicas are {replicas}")
+
+
+def loss_after_a_new_view() -> None:
+    """The hole hides that a view replaced the end of the log. A cordon and a long lease have taken slots that it had used."""
+    site = Site()
+    desk = site.desk
+    site.retune('failure_timeout = "2s"')  # So the leader goes on for a while without its followers.
+    desk.must("wait-healthy")
+    client = tidelock.Client(desk.config)
+    client.acquire("early-entry", ttl=1, auto_renew=False)
+    time.sleep(0.5)  # So the disk knows of saved writes.
+    hurt = site.replicas[json.loads(desk.must("status", "--json"))["leader"]]
+    others = [machine for machine in site.replicas if machine is not hurt]
+
+    def call() -> None:
+        with contextlib.suppress(tidelock.Error):
+            client.acquire("unsaved-entry", ttl=1, auto_renew=False)
+
+    for machine in others:
+        machine.stop()
+    time.sleep(1)  # It logs more ticks meanwhile than the next view does before the cordon.
+    threading.Thread(target=call, daemon=True).start()
+    need(within(5, lambda: places_of(hurt, "unsaved-entry")), "the leader lacks the write")
+    for machine in [hurt, *site.sequencers]:  # The sequencers forget what they have stamped.
+        machine.stop()
+    for machine in others + site.sequencers:
+        machine.edit('"2s"', '"50ms"')
+        machine.start()
+    desk.must("cordon", "bad-machine")
+    desk.must("acquire", "long", "--ttl", "9m")
+    hurt.edit('"2s"', '"50ms"')
+    hurt.start()
+    desk.must("wait-healthy")
+    write_to(hurt, desk, "bad-entry")  # No other disk will have this one, so the repair cannot end.
+    go_on_from(hurt, site, "unsaved-entry", "bad-entry")
+    site.accept_loss()
+    desk.must("confirm-principal", "default")
+    cordoned = '"cordon' in desk.must("get", "bad-machine", "--json")
+    shortened = desk.cli("shorten-wait", "--longest-ttl", "1m").returncode == 0
+    verdict(cordoned and not shortened, f"the cordon is kept: {cordoned}; the wait is below a known lease: {shortened}")
 
 
 def rotation() -> None:
@@ -177,4 +271,6 @@ def twice() -> None:
 
 
 {"lift": lift, "loss": lambda: loss(False), "loss-beside-an-older-disk": lambda: loss(True), "rotation": rotation,
- "loss-after-a-raise": loss_after_a_raise, "twice": twice}[sys.argv[1]]()
+ "loss-after-a-raise": loss_after_a_raise, "loss-after-two-limits": loss_after_two_limits,
+ "loss-after-a-removal": lambda: loss_after_a_removal(False), "loss-beside-a-removed-replica": lambda: loss_after_a_removal(True),
+ "loss-after-a-new-view": loss_after_a_new_view, "twice": twice}[sys.argv[1]]()

@@ -148,6 +148,14 @@ class Site:
             machine.start()
             self.desk.must("wait-healthy")
 
+    def retune(self, settings: str) -> None:
+        """Restarts all servers at once, with these lines under [tuning]."""
+        for machine in self.servers():
+            machine.stop()
+            machine.edit("[tuning]\n", f"[tuning]\n{settings}\n")
+        for machine in self.servers():
+            machine.start()
+
     def replace(self, old: Machine) -> Machine:
         """Gives a replica a new machine, as docs/lifecycle.md says."""
         new = self.replicas[self.replicas.index(old)] = Machine("replica", old.index)

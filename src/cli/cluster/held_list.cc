@@ -65,7 +65,8 @@ std::string HeldList::text() const {
        "These principals lose their keys and their rights. For each, state its rights and check "
        "its quotas with `tidelock set-principal`, and get its new key with `tidelock "
        "write-principal-key`; or run `tidelock revoke-principal`");
-  list("limits", "These limits get the lower of two values. Change that with `tidelock set-limit`");
+  list("limits",
+       "These limits get the lowest of their values. Change that with `tidelock set-limit`");
   list("removed", "These servers stay removed");
   if (text.empty()) return text;
   return "Only the lost disks knew whether the last writes were saved, so what they touch is "

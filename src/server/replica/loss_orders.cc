@@ -24,6 +24,11 @@ void for_each_request(const nopaxos::Entry& entry, const auto& use) {
   for (const nopaxos::Request& request : batch.requests()) use(request);
 }
 
+void read_entry(leases::TailReader& reader, const nopaxos::Entry& entry) {
+  if (const nopaxos::ClusterConfig* config = config_in(entry)) reader.read(*config);
+  for_each_request(entry, [&](const nopaxos::Request& request) { reader.read(request); });
+}
+
 // The state has all the saved writes up to here. A leader's may have unsaved ones too.
 Slot applied(const nopaxos::ReplicaStatus& status) {
   return std::max(std::min(status.executed, status.standing.sync_point), status.trimmed);
@@ -118,7 +123,8 @@ void LossOrders::read_tail(Slot after, Instant now) {
     return;
   }
   if (!attempt_.reader) {
-    attempt_.read = attempt_.is_source ? applied(status) : std::max(after, status.trimmed);
+    attempt_.start = attempt_.is_source ? applied(status) : std::max(after, status.trimmed);
+    attempt_.read = attempt_.start;
     attempt_.reader.emplace(replica_.saved_config());
   }
   leases::TailReader& reader = *attempt_.reader;
@@ -126,29 +132,20 @@ void LossOrders::read_tail(Slot after, Instant now) {
   for (; attempt_.read < last; ++attempt_.read) {
     const nopaxos::Entry* entry = replica_.log().recall(attempt_.read.next());
     if (entry == nullptr) return;
-    if (const nopaxos::ClusterConfig* config = config_in(*entry)) reader.read(*config);
-    for_each_request(*entry, [&](const nopaxos::Request& request) { reader.read(request); });
+    read_entry(reader, *entry);
   }
   if (attempt_.read < status.end) return;
-  read_beyond_damage(now);
+  // A damaged disk's log ends at its first hole, but later writes were confirmed all the same.
+  reader.pass_hole();
+  for (const nopaxos::Entry* entry : repair_.beyond_damage(attempt_.start, now)) {
+    read_entry(reader, *entry);
+  }
   leases::Tail tail = reader.tail();
   if (attempt_.is_source) {
     stop_machine_();
     tail.accounts = machine_.principals();
   }
   attempt_.tail = wire::encode(tail);
-}
-
-// A damaged disk's log ends at its first hole, but the writes after that were confirmed all the
-// same. A log with holes proves no configuration to be saved, so only its last is read, as doubted.
-void LossOrders::read_beyond_damage(Instant now) {
-  leases::TailReader& reader = *attempt_.reader;
-  const nopaxos::ClusterConfig* last = nullptr;
-  for (const nopaxos::Entry* entry : repair_.readable_after(attempt_.read, now)) {
-    if (const nopaxos::ClusterConfig* config = config_in(*entry)) last = config;
-    for_each_request(*entry, [&](const nopaxos::Request& request) { reader.read(request); });
-  }
-  if (last != nullptr) reader.read(*last);
 }
 
 // A leader may have answered the entries that this replica has only logged.
@@ -163,7 +160,7 @@ leases::Millis LossOrders::longest_known_ttl(Instant now) const {
     });
   };
   // A hole may hide a raise of max_ttl, so any TTL beyond it may have been granted.
-  for (const nopaxos::Entry* entry : repair_.readable_after(status.end, now)) {
+  for (const nopaxos::Entry* entry : repair_.beyond_damage(applied(status), now)) {
     note(*entry, leases::kWidestLimits.max_ttl);
   }
   for (Slot slot = applied(status).next(); slot <= status.end; ++slot) {

@@ -31,7 +31,8 @@ class LossOrders {
     nopaxos::Slot origin;
     bool is_source = false;
     std::optional<leases::TailReader> reader;
-    nopaxos::Slot read;  // The reader has had the entries up to here.
+    nopaxos::Slot start;  // The reader has had the log's entries after this slot,
+    nopaxos::Slot read;   // up to this one.
     std::optional<Bytes> tail;
     Bytes holds;
   };
@@ -39,7 +40,6 @@ class LossOrders {
   [[nodiscard]] bool is_under_way(nopaxos::Slot origin) const;
   void begin_history(const AcceptLoss& order);
   void read_tail(nopaxos::Slot after, Instant now);
-  void read_beyond_damage(Instant now);
   [[nodiscard]] leases::Millis longest_known_ttl(Instant now) const;
 
   nopaxos::ReplicaIndex self_;

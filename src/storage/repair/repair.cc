@@ -76,13 +76,14 @@ void Repair::begin_once(Instant now) {
   work_.emplace(std::move(found), network_, timing_, now);
 }
 
-std::vector<const nopaxos::Entry*> Repair::readable_after(Slot slot, Instant now) {
+std::vector<const nopaxos::Entry*> Repair::beyond_damage(Slot slot, Instant now) {
   std::vector<const nopaxos::Entry*> readable;
   if (!storage_.may_be_mended()) return readable;
   begin_once(now);
   const auto& entries = work_->log.entries();
   for (auto each = entries.upper_bound(slot); each != entries.end(); ++each) {
-    readable.push_back(&each->second.entry);
+    const auto& [prefix, entry] = each->second;
+    if (!replica_.log().holds(prefix.mark)) readable.push_back(&entry);
   }
   return readable;
 }

@@ -27,9 +27,10 @@ class Repair {
   // the replica must be made anew before any other call. Throws an Error if a write fails.
   [[nodiscard]] bool advance(Instant now);
 
-  // What can be read of a damaged log beyond `slot`, in order, though with holes. Some of it may
-  // have been replaced. Nothing for any other disk. It is valid until the next turn.
-  [[nodiscard]] std::vector<const nopaxos::Entry*> readable_after(nopaxos::Slot slot, Instant now);
+  // The entries after `slot` that a damaged disk has and the replica's log lacks, in order, though
+  // with holes. The damage may hide a change of view, so some may have replaced entries of that
+  // log, or have been replaced. Nothing for any other disk. They are valid until the next turn.
+  [[nodiscard]] std::vector<const nopaxos::Entry*> beyond_damage(nopaxos::Slot slot, Instant now);
 
   // Nothing unless it is fetching.
   [[nodiscard]] std::optional<nopaxos::Lack> lack() const;

@@ -177,6 +177,20 @@ TEST_P(Tails, OnlyTheLastConfigurationOfALogIsInDoubt) {
   EXPECT_EQ(service.machine.config().number, longer.number);
 }
 
+TEST_P(Tails, EveryConfigurationBeyondAHoleIsInDoubt) {
+  const auto with_clients = [&](const nopaxos::ClusterConfig& config, std::uint32_t count) {
+    return after(config, [&](auto& limits) { limits.in_force.max_clients = count; });
+  };
+  other.read(
+      after(saved, [](auto& limits) { limits.in_force.max_leases = 9'000'000; }));  // Barred.
+  other.pass_hole();
+  const auto lowered = with_clients(saved, 5000);
+  other.read(lowered);
+  other.read(with_clients(lowered, 6000));
+  start_over();
+  EXPECT_EQ(service.machine.limits().in_force, Limits{.max_clients = 5000});
+}
+
 TEST_P(Tails, AnEarlierAttemptsSnapshotMentionsWhatDiffers) {
   for (const Bytes name : {"revoked", "rotated", "same"}) add(name, Right::kRead);
   std::vector tails{Tail{.saved = saved, .accounts = service.machine.principals()}};

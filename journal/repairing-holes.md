@@ -22,7 +22,7 @@ Only the last was built. The others were rejected by reasoning, so they have no 
 2. After four failure timeouts with no leader, `salvage` reads the earlier files past their damage. It finds frames by their salt, and checks each against the link that the frame before it claims.
 3. `HoledLog` proves entries downwards from the last digest. Entries from before a hole are only candidates, like a peer's, so a hole may have truncated the log or raised the promise.
 4. `HoleFetch` asks with a laggard's messages, which 0.4.0 answers too. A damaged peer also answers from beyond its own holes. If no entry comes, any snapshot of the same history that covers the hole will do.
-5. The log is written back as one ordinary write that still says `lost`, and one more frame gives back the trust. The replica then starts again in the same process, and the usual recovery judges the disk. No format or message is new.
+5. The log is written back as one write that still says `lost`, and one more frame gives back the trust. The replica then starts again in the same process, and the usual recovery judges the disk. No format or message is new.
 
 The trust is what the marker would have given without the damage. A stop at any point leaves the disk mended, or lost with its incident open (`Repair.AStopAtAnyWrite…`).
 
@@ -38,11 +38,29 @@ The trust is what the marker would have given without the damage. A stop at any 
 - Slots that no running peer has, as entries or in a whole snapshot. Two damaged snapshots cannot mend each other, since their bytes differ. A running replica's memory is used only for its log.
 - A hole after which no frame has an entry, unless a peer's snapshot reaches the log's end.
 - A hole that a peer's snapshot has overtaken, if the damage has also hidden the log's birth: its first session, or every snapshot's header.
-- A damaged header whose file no link can place. That is the first segment after an earlier incident (`Repair.MendsTheHeaderOfTheFirstSegment…` is expected to fail), or a file whose first frame is gone too. With a marker that names a readable write, such a file only makes the disk unproven.
-- Later damage to logs that a repair has written back, if it hits the same stretch on every disk that has it. One checksum covers a frame, and that write is one frame for each segment, so a bad byte costs up to 8 MiB of entries.
-  An independent test met this under load, where one byte hid 23,000 slots (`repairs.py twice` is expected to fail). Smaller frames would each take a sync, on the replica's loop. To share one sync, a torn write must first be told from damage.
+- A damaged header whose file no link can place, as when its first frame is gone too. With a marker that names a readable write, such a file only makes the disk unproven.
 - Damage that 0.4.0 has judged without setting a file aside, since it noted no incident.
 - `Standstill.TwoLaggardsCatchUp…` is unchanged: the only copy is in the leader's memory.
+
+## A second round of damage
+
+Two things that a repair left behind made the next one fail.
+
+**Large frames.** One checksum covers a frame, and the log was written back as one frame for each segment. So a bad byte cost up to 8 MiB of entries, on every repaired disk alike.
+An independent test met this under load, where one byte hid 23,000 slots (`repairs.py twice`).
+
+| option | verdict |
+|---|---|
+| Smaller frames, each with its sync | No. A log of 100,000 slots would hold the replica's loop for minutes. |
+| Smaller frames with one sync, and a flag that excuses a tear among them | No. It is a new format, which 0.4.0 could not open after a roll-back. |
+| Read the entries inside a damaged frame, since each has its digest | It would also cover a laggard's large frames. But a bad length or a lost sector needs a search for the next entry, and a compressed frame has none to find. |
+| **A frame for each entry, and the segment's header last** | Chosen. A file without a header holds nothing, so a tear is never seen. It takes two syncs for each segment, and no new format. |
+
+We had thought that sharing a sync needs a way to tell a tear from damage. It only needs the tear to be invisible. Each entry now costs a frame's head, as it does in a quiet journal, and is not compressed.
+
+**The first segment after damage** goes on from the last frame before the hole, and not from its predecessor's last. So if its header was damaged, no link showed that it is the newest.
+To accept a link from the middle of a segment would also accept a file that a crash had abandoned there, and so an old promise. Instead the disk regains its trust in a further segment, which the usual link places.
+That holds whether it was repaired or admitted (`Repair.MendsEveryHeader…`).
 
 ## Costs
 

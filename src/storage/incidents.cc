@@ -153,10 +153,11 @@ void Incidents::close_first(std::size_t count) {
   }
 }
 
-void Incidents::close_all(Disk& disk) {
-  for (const std::string& file : disk.files()) {
-    if (is_of_kind(file, kNoteFile)) disk.rename(file, name_aside(file, disk.files()));
-  }
+bool Incidents::close_all(Disk& disk) {
+  Files notes = disk.files();
+  std::erase_if(notes, [](const std::string& file) { return !is_of_kind(file, kNoteFile); });
+  for (const std::string& file : notes) disk.rename(file, name_aside(file, disk.files()));
+  return !notes.empty();
 }
 
 void Incidents::raise_floor(std::uint64_t floor) {

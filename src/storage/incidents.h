@@ -50,8 +50,9 @@ class Incidents {
   // The former names of the files that are kept. No other segment may take one.
   [[nodiscard]] std::vector<std::string> reserved() const;
 
-  // Makes every incident final, even one whose note cannot be read. Waits for the disk.
-  static void close_all(Disk& disk);
+  // Makes every incident final, even one whose note cannot be read. Waits for the disk. Returns
+  // whether there was any.
+  static bool close_all(Disk& disk);
 
  private:
   struct Note {

@@ -50,7 +50,7 @@ void JournalWriter::restore(const LastWrite& write, Slot snapshot, Entries entri
   vouchers_ = {};
   FrameHead head{.run = run_, .write = ++end_.write, .standing = write.standing, .keep = snapshot};
   head.standing.trust = Trust::kLost;
-  while (!head.completes_write) disk_.write_now(next_frame(head, entries));
+  while (!head.completes_write) write_segment_now(head, entries);
 
   if (write.owns_marker) {
     log_ = disk_.marker().value_or(Marker{}).log;
@@ -62,6 +62,22 @@ void JournalWriter::restore(const LastWrite& write, Slot snapshot, Entries entri
   disk_.write_now(next_frame(head, entries));
   if (write.owns_marker) disk_.set_marker(marker_for(write.standing));
   set_trust(write.standing.trust);
+}
+
+// Each entry gets a frame, so that later damage costs no more than it would have before. The frames
+// share one sync, and a tear among them would pass for damage. So the header, without which a file
+// holds nothing, is written once they are durable.
+void JournalWriter::write_segment_now(FrameHead& head, Entries& entries) {
+  start_segment();
+  DiskWrite frames{.file = end_.segments.back().file, .sync = Sync::kThisWrite};
+  while (!head.completes_write && has_room(0)) {
+    const DiskWrite frame = append_frame(head, entries, /*most=*/1, /*compress=*/false);
+    frames.bytes.replace(frame.offset, Bytes::npos, frame.bytes);
+  }
+  const DiskWrite first_page{frames.file, 0, frames.bytes.substr(0, kPage), Sync::kThisWrite};
+  std::fill_n(frames.bytes.begin(), kHeaderBytes, '\0');
+  disk_.write_now(frames);
+  disk_.write_now(first_page);
 }
 
 void JournalWriter::raise_version_for(Entries entries) {
@@ -79,7 +95,7 @@ void JournalWriter::raise_version_for(Entries entries) {
 // Once this disk's word counts, there is no way back to its earlier files.
 void JournalWriter::set_trust(Trust trust) {
   if (trust_ == Trust::kLost && trust != Trust::kLost) {
-    Incidents::close_all(disk_);
+    follows_damage_ = Incidents::close_all(disk_);
     pool_.release();
   }
   trust_ = trust;
@@ -177,11 +193,16 @@ DiskWrite JournalWriter::next_frame(FrameHead& head, Entries& entries) {
   // compressed frames, each of which takes a sync.
   const std::size_t least_room =
       compress ? std::min(entries.size() * kMaxSmallFrame, layout_.segment_bytes / 8) : 0;
-  if (!has_room(least_room) || replacement_needs_segment()) start_segment();
+  if (!has_room(least_room) || follows_damage_ || replacement_needs_segment()) start_segment();
+  return append_frame(head, entries, entries.size(), compress);
+}
+
+DiskWrite JournalWriter::append_frame(FrameHead& head, Entries& entries, std::size_t most,
+                                      bool compress) {
   Segment& segment = end_.segments.back();
   encoded_.clear();
   std::size_t taken = 0;
-  for (; taken < entries.size() && has_room(encoded_.size()); ++taken) {
+  for (; taken < std::min(most, entries.size()) && has_room(encoded_.size()); ++taken) {
     put_entry(encoded_, *entries[taken]);
   }
   if (taken > 0) segment.highest = std::max(segment.highest, head.keep + taken);
@@ -209,6 +230,7 @@ DiskWrite JournalWriter::next_frame(FrameHead& head, Entries& entries) {
 }
 
 void JournalWriter::start_segment() {
+  follows_damage_ = false;
   std::deque<Segment>& segments = end_.segments;
   // Take a file before giving any back: those are free only once this header is on the disk.
   segments.push_back({.file = pool_.take(), .number = ++end_.segment});

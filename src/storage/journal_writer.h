@@ -76,6 +76,9 @@ class JournalWriter final : public nopaxos::Journal {
 
   // Takes as many entries as fit the segment off `entries`, and moves `head.keep` past them.
   DiskWrite next_frame(FrameHead& head, Entries& entries);
+  // Likewise, but `most` at most, and in the present segment.
+  DiskWrite append_frame(FrameHead& head, Entries& entries, std::size_t most, bool compress);
+  void write_segment_now(FrameHead& head, Entries& entries);  // A new one, as full as it gets.
   void start_segment();
   void raise_version_for(Entries entries);
   void set_trust(nopaxos::Trust trust);
@@ -100,6 +103,10 @@ class JournalWriter final : public nopaxos::Journal {
 
   nopaxos::ClusterVersion version_ = nopaxos::kVersion1;
   nopaxos::Trust trust_ = nopaxos::Trust::kLost;  // In the latest write.
+  // The first segment after damage goes on from before the hole, so only its header shows that it
+  // is the newest. The disk's trust must not depend on that, and so returns in a segment of its
+  // own.
+  bool follows_damage_ = false;
   nopaxos::ReplicaSet vouchers_{};
   std::deque<InFlight> in_flight_;
   nopaxos::WriteNumber synced_;

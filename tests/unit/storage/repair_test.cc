@@ -1,4 +1,3 @@
-#include "support/known_issue.h"
 #include "unit/storage/mending.h"
 
 namespace tidelock::storage {
@@ -182,14 +181,16 @@ TEST(Repair, TheHeaderOfASegmentThatTheLogStillNeedsTakesNoPeer) {
 }
 
 TEST(Repair, AStopAtAnyWriteLeavesTheDiskMendedOrReadyToBe) {
-  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+  int finished = 0;
+  for (std::uint64_t seed = 0; seed < 900; ++seed) {
     Chained machine(seed);
     machine.damage_entry(5);
     ASSERT_EQ(machine.start(), Trust::kLost);
     machine.settle();
-    machine.disk.fail_after(seed % 10);
+    machine.disk.fail_after(seed % 10 + seed / 300 * 10);
     try {
       ASSERT_TRUE(mend(machine, machine.log));
+      ++finished;
     } catch (const Error&) {
       // The process exits.
     }
@@ -199,22 +200,48 @@ TEST(Repair, AStopAtAnyWriteLeavesTheDiskMendedOrReadyToBe) {
     }
     ASSERT_TRUE(machine.has_everything()) << seed;
   }
+  EXPECT_GT(finished, 0) << "some of the last writes were never interrupted";
 }
 
-// The segment goes on from before the old hole, so no link shows that it is the newest.
-TEST(Repair, MendsTheHeaderOfTheFirstSegmentAfterAnIncident) {
+// The first segment after an incident goes on from before the hole, so no link shows its place.
+TEST(Repair, MendsEveryHeaderThatWasWrittenAfterAnIncident) {
   Layout layout = kTiny;
   layout.segment_bytes = 16 * kPage;
-  Chained machine(1, layout);
-  machine.damage_entry(5);
-  ASSERT_EQ(machine.start(), Trust::kLost);
-  ASSERT_TRUE(mend(machine, machine.log));
-  ASSERT_EQ(machine.restart(), Trust::kVerified);
-  machine.flip_bit(machine.segments().back(), 40);
-  ASSERT_EQ(machine.start(), Trust::kLost);
-  const bool mended = mend(machine, machine.log);
-  ASSERT_EQ(machine.restart(), mended ? Trust::kVerified : Trust::kLost);
-  KNOWN_ISSUE(mended);
+  for (const bool is_admitted : {false, true}) {
+    for (const std::size_t from_end : {1, 2}) {
+      Chained machine(1, layout);
+      machine.damage_entry(5);
+      ASSERT_EQ(machine.start(), Trust::kLost);
+      if (is_admitted) {
+        machine.write(machine.recovered.entries.size(), 3);
+      } else {
+        ASSERT_TRUE(mend(machine, machine.log));
+      }
+      ASSERT_EQ(machine.restart(), Trust::kVerified);
+      const std::vector<std::string> segments = machine.segments();
+      machine.flip_bit(segments.at(segments.size() - from_end), 40);
+      ASSERT_EQ(machine.start(), Trust::kLost);
+      ASSERT_TRUE(mend(machine, machine.log)) << is_admitted << from_end;
+      EXPECT_EQ(machine.restart(), Trust::kVerified);
+      EXPECT_TRUE(machine.has_everything());
+    }
+  }
+}
+
+TEST(Repair, ABadByteInAMendedLogCostsOneEntry) {
+  for (std::size_t index = 0; index < 24; ++index) {
+    Chained machine;
+    machine.damage_entry(5);
+    ASSERT_EQ(machine.start(), Trust::kLost);
+    ASSERT_TRUE(mend(machine, machine.log));
+    ASSERT_EQ(machine.restart(), Trust::kVerified);
+    machine.write(24, 1);
+    machine.damage_entry(index);
+    ASSERT_EQ(machine.start(), Trust::kLost);
+    ASSERT_TRUE(mend(machine, {&machine.log[index], 1})) << index;
+    EXPECT_EQ(machine.restart(), Trust::kVerified);
+    EXPECT_TRUE(machine.has_everything());
+  }
 }
 
 TEST(Repair, AMendedDiskCanBeMendedAgain) {

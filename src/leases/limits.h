@@ -47,6 +47,10 @@ inline constexpr Millis kLongestReservedSilence = 30s;
 // waiter is skipped, could put two gangs in a different order in two lines.
 inline constexpr Millis kGangSilence = kWaiterSilence + 1s;
 
+// For how long rivals must be heard before an overdue lease yields. Its principal may have another.
+inline constexpr Millis kDefaultRivalTime = 4s;
+inline constexpr Millis kLongestRivalTime = 60s;
+
 // Clients of the cluster key beyond Limits::max_clients, so that others cannot lock an operator
 // out.
 inline constexpr std::uint32_t kOperatorsReserve = 1000;

@@ -12,4 +12,10 @@ struct Tally {
   std::uint64_t revocations = 0;
 };
 
+// What has become of overdue leases. It is not replicated: a replica counts from its last restore.
+struct OverdueTally {
+  std::uint64_t renewed = 0;
+  std::uint64_t yielded = 0;
+};
+
 }  // namespace tidelock::leases

@@ -117,6 +117,7 @@ void ExecutionStage::execute(Job& job, ByteView batch) {
   execution_ = {job.mark.slot};
   SlotSink sink(execution_, job);
   machine_.note_withheld(batch_.header().withheld);
+  if (is_in_doubt(batch)) machine_.note_doubt();
   machine_.execute(batch_.header().clock, batch_.requests(), sink);
   execution_ = {};
   job.fingerprint = machine_.take_fingerprint();

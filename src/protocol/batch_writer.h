@@ -22,6 +22,8 @@ class BatchWriter {
   // The requests may take `room` bytes. A zero `date` means that none is known.
   void begin(BatchEncoding encoding, const BatchHeader& header, WallTime date,
              std::size_t room = kMaxPackedRequests);
+  // For a compact batch that has begun.
+  void mark_in_doubt() { compact::kMarkInDoubt.copy(bytes_.data(), compact::kMarkInDoubt.size()); }
   // Takes one well-formed Request, with a body of at most kMaxRequestBody. Returns false, and
   // changes nothing, if it does not fit. The first one always does.
   [[nodiscard]] bool add(ByteView encoded);

@@ -16,8 +16,9 @@
 namespace tidelock::nopaxos::compact {
 
 // A plain batch begins with a varint, and no varint has a zero after its first byte. The seven low
-// bits of the first byte are free for flags.
+// bits of the first byte are for flags, and six are free.
 inline constexpr ByteView kMark{"\x80\x00", 2};
+inline constexpr ByteView kMarkInDoubt{"\x81\x00", 2};  // See sequencer/lease_time/doubt.h.
 
 // A plain batch has room for about as many of the shortest, so no slot takes longer to execute.
 inline constexpr std::size_t kMaxRequests = 64;

@@ -36,8 +36,11 @@ ByteView expand_body(wire::Cursor& in, unsigned head, compact::Last& last, char*
 }  // namespace
 
 BatchEncoding encoding_of(ByteView batch) {
-  return batch.starts_with(compact::kMark) ? BatchEncoding::kCompact : BatchEncoding::kPlain;
+  const bool is_compact = batch.starts_with(compact::kMark) || is_in_doubt(batch);
+  return is_compact ? BatchEncoding::kCompact : BatchEncoding::kPlain;
 }
+
+bool is_in_doubt(ByteView batch) { return batch.starts_with(compact::kMarkInDoubt); }
 
 BatchHeader header_of(ByteView batch) {
   if (encoding_of(batch) == BatchEncoding::kCompact) batch.remove_prefix(compact::kMark.size());

@@ -12,6 +12,7 @@
 namespace tidelock::nopaxos {
 
 [[nodiscard]] BatchEncoding encoding_of(ByteView batch);
+[[nodiscard]] bool is_in_doubt(ByteView batch);
 // It reads no further, so the rest may be malformed.
 [[nodiscard]] BatchHeader header_of(ByteView batch);
 

@@ -57,7 +57,9 @@ enum class RecordKind : std::uint8_t {
   kSideShape,
   kSideRow,
   kWaitsReceipt,
-  kLast = kWaitsReceipt
+  kDoubt,
+  kRivalTimes,
+  kLast = kRivalTimes
 };
 
 using Position = std::uint32_t;  // Of a row in its table.
@@ -69,7 +71,8 @@ struct TableShape {
 };
 
 struct SnapshotHeader {
-  LeaseClock clock;
+  LeaseTime now;
+  std::optional<Duration> highest_reading;
   Token revision;
   ClientId last_client;
   PrincipalId last_principal = 0;

@@ -17,8 +17,7 @@ namespace tidelock::leases {
 // knows of seats. See journal/keep-alives.md.
 class Keeper {
  public:
-  Keeper(ClientTable& clients, GroupTable& groups, ClaimTable& claims, Lines& lines,
-         const LeaseTime& now)
+  Keeper(ClientTable& clients, GroupTable& groups, ClaimTable& claims, Lines& lines, const Now& now)
       : clients_(clients), groups_(groups), claims_(claims), lines_(lines), now_(now) {}
 
   // The request must be valid, and the caller's key in force.
@@ -43,7 +42,7 @@ class Keeper {
   GroupTable& groups_;
   ClaimTable& claims_;
   Lines& lines_;
-  const LeaseTime& now_;
+  const Now& now_;
   std::size_t renewed_ = 0;
   std::array<Named, kSeats> named_;
 };

@@ -78,7 +78,7 @@ class NameScan {
 
   bool add_summary(const Name& name) {
     if (name.text.view() == range_.after) return true;
-    const LeaseTime now = state_.clock.now;
+    const Now now = state_.clock.now;
     const auto* oldest = std::ranges::find_if(
         name.holders, [&](const Claim* holder) { return !holder->expired(now); });
     HolderRecord record{.name = name.text};

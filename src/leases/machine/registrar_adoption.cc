@@ -15,6 +15,7 @@ Result Registrar::hand_off(const HandOff& request) {
   claims_.rewrite(*lease, [&](ClaimState& state) {
     state.stage = Stage::kHandedOff;
     state.client = {};
+    state.alarm = {};
     state.deadline = std::max(state.deadline, now_ + state.ttl);
   });
   // Nobody can confirm or cancel a gang that still waits.
@@ -37,6 +38,7 @@ Result Registrar::adopt(const Applicant& who, const Adopt& request) {
   next.owner = who.principal();
   next.connection = who.caller.connection;
   next.client = who.client;
+  next.alarm = {};
   next.deadline = std::max(old->deadline, now_ + old->ttl);
   if (old->held() || (old->stage == Stage::kAdopting && now_ < old->active_until)) {
     return await_deadline(*old, std::move(next));
@@ -67,7 +69,7 @@ Result Registrar::await_deadline(const Claim& old, ClaimState ticket) {
   }
   claims_.rewrite(*claims_.find(ticket.token), [&](ClaimState& state) { state = ticket; });
   return AdoptionPending{ticket.token, ticket.ttl,
-                         std::chrono::ceil<Millis>(ticket.active_until - now_)};
+                         std::max(std::chrono::ceil<Millis>(ticket.active_until - now_), 1ms)};
 }
 
 }  // namespace tidelock::leases

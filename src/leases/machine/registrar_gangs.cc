@@ -37,6 +37,7 @@ Result Registrar::gang_step(const Applicant& who, const GangStep& request) {
   // An abandoned call must not end the wait of the retry that has taken over.
   if (cancels && gang->is_pending() && gang->caller != ClientId{} && gang->caller != who.client)
     return GangState{.pause = kWaitingPause};
+  const LeaseTime last_heard = gang->lapses_at - kGangSilence;
   if (gang->is_pending()) {
     gangs_.change(*gang, [&](Gang& heard) { heard.lapses_at = now_ + kGangSilence; });
     if (cancels) gangs_.end(*gang, GangEnding::kLapsed);
@@ -44,6 +45,7 @@ Result Registrar::gang_step(const Applicant& who, const GangStep& request) {
   // Members have their lease's host, since a gateway's steps do not say for whom they are sent.
   const Witness::Acting acting(witness_, lease->owner, lease->provenance.host());
   if (const auto* add = std::get_if<GangStep::Add>(&request.step)) return add_members(*gang, *add);
+  if (now_.in_doubt() && !cancels) press_on_names(*gang, last_heard);
   return cancels ? advance_gang(*gang) : confirm_gang(*gang);
 }
 
@@ -126,6 +128,7 @@ Result Registrar::add_members(const Gang& gang, const GangStep::Add& add) {
     return advance_gang(gang);
   }
   for (const Bytes& name : gangs_.names().from(gang.id, add.first)) {
+    lines_.challenge(name, kExclusive);
     if (!gang.is_over()) join_line(gang, *claims_.find(gang.lease), name);
   }
   if (gang.named == gang.size && !gang.is_over()) gangs_.end_work(gang, GangStage::kWaiting);
@@ -150,7 +153,7 @@ Result Registrar::confirm_gang(const Gang& gang) {
                   "an operator has cleared the line of one of the gang's names"};
   }
   const Name* blocker = claims_.names().find(gang.blocker);
-  return Busy{blocker != nullptr ? summarize(*blocker, claims_, now_) : Lease{gang.blocker}};
+  return blocker != nullptr ? busy(*blocker, claims_, now_) : Busy{{gang.blocker}};
 }
 
 Result Registrar::advance_gang(const Gang& gang, bool has_more) {

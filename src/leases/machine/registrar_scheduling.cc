@@ -7,7 +7,7 @@
 namespace tidelock::leases {
 namespace {
 
-std::uint32_t count_holders(const Name* name, LeaseTime now) {
+std::uint32_t count_holders(const Name* name, const Now& now) {
   return name != nullptr ? static_cast<std::uint32_t>(name->live_holders(now)) : 0;
 }
 

@@ -30,7 +30,8 @@ void save(Bytes& out, State& state) {
   nopaxos::put_snapshot_config(out, state.config);
   if (state.config.version >= nopaxos::kVersion2) wire::put(out, state.past_limits);
   wire::put(out, RecordKind::kHeader);
-  wire::put(out, SnapshotHeader{.clock = state.clock,
+  wire::put(out, SnapshotHeader{.now = state.clock.now,
+                                .highest_reading = state.clock.highest_reading,
                                 .revision = state.registrar.revision(),
                                 .last_client = state.clients.last_id(),
                                 .last_principal = state.principals.last_id(),
@@ -41,6 +42,14 @@ void save(Bytes& out, State& state) {
                                 .newest = state.history.newest(),
                                 .grants_from = state.registrar.grants_from(),
                                 .loss = state.registrar.loss()});
+  if (state.clock.now.in_doubt()) {
+    wire::put(out, RecordKind::kDoubt);
+    wire::put(out, state.clock.doubt);
+  }
+  if (!state.principals.rival_times().empty()) {
+    wire::put(out, RecordKind::kRivalTimes);
+    wire::put(out, state.principals.rival_times());
+  }
   if (state.receipts.rows().shape().end > 0) {
     wire::put(out, RecordKind::kReceiptShapes);
     wire::put(out, state.receipts.rows().shape());
@@ -246,6 +255,8 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   if (kind == RecordKind::kChangeRecord) return read_history<ChangeRecord>(in);
   if (kind == RecordKind::kHistoryMarks) return read_history<std::vector<History::TimeMark>>(in);
   if (kind == RecordKind::kEndedTtl) return read_ended_ttl(in);
+  if (kind == RecordKind::kDoubt) return read_doubt(in);
+  if (kind == RecordKind::kRivalTimes) return read_rival_times(in);
   if (kind == RecordKind::kReceiptShapes) return read_receipt_shapes(in);
   if (kind == RecordKind::kGroupShape) return read_group_shape(in);
   if (kind == RecordKind::kWitness) return read_witness(in);
@@ -276,7 +287,7 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
   wire::get(in, header);
   if (!in.ok()) return false;
   header_ = header;
-  state_.clock = header.clock;
+  state_.clock = {{header.now, header.now}, header.highest_reading};
   state_.registrar.restore_revision(header.revision);
   state_.registrar.restore_grants_from(header.grants_from);
   state_.registrar.restore_loss(header.loss);
@@ -293,7 +304,7 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
   return state_.clients.rows().begin_restore(header.clients,
                                              clients + kOperatorsReserve + kMaxGuests) &&
          state_.principals.rows().begin_restore(header.principals, kMaxPrincipals) &&
-         std::max(header.clock.now, header.grants_from) < LeaseTime(Duration(kImplausible)) &&
+         std::max(header.now, header.grants_from) < LeaseTime(Duration(kImplausible)) &&
          header.newest < Revision{kImplausible} && header.revision < Token{kImplausible} &&
          header.last_client < ClientId{kImplausible};
 }
@@ -314,6 +325,18 @@ bool SnapshotReader::read_ended_ttl(wire::Cursor& in) {
   wire::get(in, ttl);
   if (in.ok()) state_.registrar.restore_ended_ttl(ttl);
   return in.ok();
+}
+
+bool SnapshotReader::read_doubt(wire::Cursor& in) {
+  RecentDoubt doubt;
+  wire::get(in, doubt);
+  return in.ok() && state_.clock.restore_doubt(doubt);
+}
+
+bool SnapshotReader::read_rival_times(wire::Cursor& in) {
+  std::vector<RivalTime> times;
+  wire::get(in, times);
+  return in.ok() && state_.principals.restore_rival_times(std::move(times));
 }
 
 bool SnapshotReader::read_receipt_shapes(wire::Cursor& in) {

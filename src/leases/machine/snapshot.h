@@ -79,6 +79,8 @@ class SnapshotReader {
   template <class Part>
   bool read_history(wire::Cursor& in);
   bool read_ended_ttl(wire::Cursor& in);
+  bool read_doubt(wire::Cursor& in);
+  bool read_rival_times(wire::Cursor& in);
   bool read_receipt_shapes(wire::Cursor& in);
   bool read_group_shape(wire::Cursor& in);
   bool read_group(Position position, wire::Cursor& in);

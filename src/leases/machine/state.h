@@ -71,14 +71,15 @@ struct State {
   Skimmed skimmed;
   LeaseClock clock;
   ClientTable clients{clock.now, limits, past_limits, config.version};
-  ClaimTable claims{config.version};
-  GroupTable groups{clients, claims, clock.now, limits};
+  ClaimTable claims{config.version, clock.now};
+  GroupTable groups{clients, claims, clock.now.horizon, limits};
   PrincipalTable principals{clients, claims, clock.now, config.version};
   ReceiptTable receipts{claims, principals, clock.now, limits, config.version};
   Witness witness{principals, config.version};
   ActionLog actions{config.version};
   History history{limits.max_changes, config.version};
-  Lines lines{claims, history, witness, clock.now, limits.confirm_within, config.version};
+  Lines lines{principals,    claims, history, witness, clock.now, limits.confirm_within,
+              config.version};
   Registrar registrar{principals, witness, claims, history, lines, clock.now, limits};
   Keeper keeper{clients, groups, claims, lines, clock.now};
   Lookahead lookahead{clients, groups, claims};

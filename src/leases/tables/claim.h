@@ -18,6 +18,7 @@
 #include "leases/containers/packed_host.h"
 #include "leases/lease_clock.h"
 #include "leases/operations.h"
+#include "leases/tables/challenge.h"
 #include "protocol/batch.h"
 
 namespace tidelock::leases {
@@ -36,6 +37,9 @@ enum class Stage : std::uint8_t {
 
 inline constexpr LeaseTime kNoAlarm = LeaseTime::max();
 inline constexpr LeaseTime kCordonsDeadline{Duration((std::int64_t{1} << 62) - 1)};
+
+// An alarm of this much after a deadline rings when the horizon comes to that deadline.
+inline constexpr Duration kByHorizon{std::int64_t{1} << 60};
 
 // That of a gang's member, which ends only when the gang's lease has.
 inline constexpr LeaseTime kMembersDeadline{Duration(std::int64_t{1} << 61)};
@@ -73,9 +77,13 @@ struct ClaimState {
     return granted() ? deadline : std::min(deadline, active_until + kSkippedPlaceLasts);
   }
   [[nodiscard]] bool in_gang() const { return deadline == kMembersDeadline; }
-  [[nodiscard]] bool expired(LeaseTime now) const { return end() <= now; }
+  // Doubt prolongs no wait, but it excuses a waiter's silence as it does a holder's.
+  [[nodiscard]] bool expired(const Now& now) const {
+    return end() <= now.horizon || (!granted() && deadline <= now);
+  }
+  [[nodiscard]] Challenge challenge() const { return Challenge(alarm); }  // Of a lease or ticket.
   // How long its holder may yet believe in it. A renewal may have asked for more than its TTL.
-  [[nodiscard]] Millis longest_belief(LeaseTime now) const {
+  [[nodiscard]] Millis longest_belief(const Now& now) const {
     if (!granted() || expired(now) || stage == Stage::kCordon || in_gang()) return {};
     return std::max(ttl, std::chrono::floor<Millis>(deadline - now));
   }

@@ -141,6 +141,11 @@ void ClaimTable::forget_if_unused(Name& name) {
 
 void ClaimTable::extend(const Claim& claim, LeaseTime deadline) {
   if (deadline <= claim.deadline) return;
+  if (claim.granted()) [[likely]] {
+    overdue_.renewed += claim.deadline <= now_ ? 1 : 0;
+    if (claim.challenge().has_begun()) [[unlikely]]
+      rows_.edit(claim).alarm = {};
+  }
   // The limit is tested first so that renewing an exclusive lease does not read its name.
   if (claim.limit > kExclusive && claim.granted() && claim.name->holders.sharers() != nullptr) {
     auto& by_deadline = claim.name->holders.sharers()->by_deadline;
@@ -198,17 +203,27 @@ bool ClaimTable::awaits_victim(const Claim& place) const {
   return victim->token < place.token && (victim->revoked || !named);
 }
 
-const Claim* ClaimTable::ringing(LeaseTime now) const {
-  const Claim* first = alarms_.empty() ? nullptr : alarms_.begin()->second;
-  return first != nullptr && first->alarm <= now ? first : nullptr;
+bool ClaimTable::is_due(Alarms::const_iterator alarm) const {
+  if (alarm == alarms_.end()) return false;
+  const LeaseTime time = alarm->first.first;
+  return time <= (time < LeaseTime(kByHorizon) ? LeaseTime(now_) : now_.horizon + kByHorizon);
+}
+
+ClaimTable::Alarms::const_iterator ClaimTable::next_alarm() const {
+  return is_due(alarms_.begin()) ? alarms_.begin()
+                                 : alarms_.lower_bound({LeaseTime(kByHorizon), Token{}});
+}
+
+const Claim* ClaimTable::ringing() const {
+  const auto next = next_alarm();
+  return is_due(next) ? next->second : nullptr;
 }
 
 // As in Lookahead, each link of the chain is fetched for all the alarms before the next link.
-void ClaimTable::prefetch_ringing(LeaseTime now) const {
+void ClaimTable::prefetch_ringing() const {
   absl::InlinedVector<const Claim*, kAlarmsPrefetched> places;
-  for (const auto& [key, place] : alarms_) {
-    if (key.first > now || places.size() == kAlarmsPrefetched) break;
-    prefetch_row(places.emplace_back(place));
+  for (auto next = next_alarm(); is_due(next) && places.size() < kAlarmsPrefetched; ++next) {
+    prefetch_row(places.emplace_back(next->second));
   }
   for (const Claim* place : places) prefetch_row(place->name);
   for (const Claim* place : places) {

@@ -17,6 +17,7 @@
 #include "leases/tables/name_index.h"
 #include "leases/tables/reservation_table.h"
 #include "leases/tables/usage.h"
+#include "leases/tally.h"
 #include "protocol/cluster_config.h"
 
 namespace tidelock::leases {
@@ -34,14 +35,19 @@ void prefetch_to_save(const Claim& claim);
 // Stores the claims, and keeps their indexes in step. It knows none of the rules.
 class ClaimTable {
  public:
-  explicit ClaimTable(const nopaxos::ClusterVersion& version) : version_(version) {}
+  ClaimTable(const nopaxos::ClusterVersion& version, const Now& now)
+      : version_(version), now_(now) {}
 
   const Claim& add(Name& name, ClaimState&& state, Provenance&& provenance = {});
   // Leaves the name, even with no claim, until forget_if_unused().
   void remove(const Claim& claim);
   void forget_if_unused(Name& name);
 
-  void extend(const Claim& claim, LeaseTime deadline);
+  void extend(const Claim& claim, LeaseTime deadline);  // That ends a lease's challenge.
+  void set_challenge(const Claim& lease, Challenge challenge) {
+    rows_.edit(lease).alarm = challenge.as_alarm();
+  }
+  void count_yield() { ++overdue_.yielded; }
   void revoke(const Claim& claim) { rows_.edit(claim).revoked = true; }
   void set_value(const Claim& claim, ByteView value) { rows_.edit(claim).value = value; }
   // Changes a lease or a ticket in place. It must stay one, with its token and no earlier deadline.
@@ -91,10 +97,10 @@ class ClaimTable {
   }
 
   // The place in line with the earliest alarm, if that is due.
-  [[nodiscard]] const Claim* ringing(LeaseTime now) const;
+  [[nodiscard]] const Claim* ringing() const;
   // Starts to load what the next kAlarmsPrefetched alarms will need, if they are due.
   static constexpr std::size_t kAlarmsPrefetched = 16;
-  void prefetch_ringing(LeaseTime now) const;
+  void prefetch_ringing() const;
   // The expired claim in the lowest row, if one is found. See ExpiryIndex for `misses`. At cluster
   // version 1 it finds all unrecorded claims too, and from version 2 on it finds none of them.
   [[nodiscard]] const Claim* first_to_sweep(LeaseTime now, std::size_t& misses);
@@ -105,6 +111,7 @@ class ClaimTable {
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t waiters() const { return waiters_by_owner_.total(); }
+  [[nodiscard]] const OverdueTally& overdue() const { return overdue_; }
   [[nodiscard]] const Usage& by_owner() const { return by_owner_; }
   [[nodiscard]] const Usage& waiters_by_owner() const { return waiters_by_owner_; }
   [[nodiscard]] const Usage& members_in_line() const { return members_in_line_; }
@@ -145,6 +152,10 @@ class ClaimTable {
   using Party = std::pair<const Name*, ClientId>;
   static Party party_of(const Claim& claim) { return {claim.name, claim.client}; }
 
+  using Alarms = absl::btree_map<std::pair<LeaseTime, Token>, const Claim*>;
+  [[nodiscard]] Alarms::const_iterator next_alarm() const;
+  [[nodiscard]] bool is_due(Alarms::const_iterator alarm) const;
+
   const Claim& index(const Claim& claim);
   void count(const Claim& claim);
   void count_members(const Claim& claim, int change);  // Does nothing unless `claim` is a member.
@@ -155,18 +166,20 @@ class ClaimTable {
   void prefetch_to_sweep(const Swept& claims) const;
 
   const nopaxos::ClusterVersion& version_;
+  const Now& now_;
   Table<Claim> rows_;
   HashIndex<Token, const Claim, &Claim::token> by_token_;
   HashIndex<Party, const Claim, &party_of> places_;
   NameIndex names_;
   GangTable gangs_{version_};
-  absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
+  Alarms alarms_;
   ReservationTable reservations_;
   ExpiryIndex expiries_;
   PositionSet unrecorded_;
   Rows prefetched_due_;
   LeaseTime prefetched_at_;
   Rows prefetched_unrecorded_;
+  OverdueTally overdue_;
   Usage by_owner_;
   Usage waiters_by_owner_;
   Usage members_in_line_;

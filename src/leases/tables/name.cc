@@ -64,11 +64,12 @@ bool Name::is_held_by(ClientId client) const {
   return !holders.empty() && holders.front()->client == client;
 }
 
-std::size_t Name::live_holders(LeaseTime now) const {
+std::size_t Name::live_holders(const Now& now) const {
   const Sharers* sharers = holders.sharers();
   if (sharers == nullptr) return holders.empty() || holders.front()->expired(now) ? 0 : 1;
   const auto& sorted = sharers->by_deadline;
-  return holders.size() - std::distance(sorted.begin(), sorted.lower_bound({now + 1ns, Token{}}));
+  return holders.size() -
+         std::distance(sorted.begin(), sorted.lower_bound({now.horizon + 1ns, Token{}}));
 }
 
 const Claim* Name::first_to_expire() const {

@@ -67,7 +67,7 @@ struct alignas(kCacheLine) Name {
   // A cordon leaves none.
   [[nodiscard]] bool admits(std::uint16_t limit) const;
   [[nodiscard]] bool is_held_by(ClientId client) const;
-  [[nodiscard]] std::size_t live_holders(LeaseTime now) const;
+  [[nodiscard]] std::size_t live_holders(const Now& now) const;
   [[nodiscard]] const Claim* first_to_expire() const;  // Null if there is no holder.
   [[nodiscard]] const Claim* cordon() const { return line ? line->cordon() : nullptr; }
   [[nodiscard]] const Claim* first_waiter(LeaseTime now) const {

@@ -55,6 +55,19 @@ const Account* PrincipalTable::find(const Bytes& name) const {
   return found != by_name_.end() ? found->second : nullptr;
 }
 
+Millis PrincipalTable::rival_time(PrincipalId id) const {
+  if (find(id) == nullptr) return 0ms;  // It can renew nothing.
+  const auto found = std::ranges::lower_bound(rival_times_, id, {}, &RivalTime::principal);
+  return found != rival_times_.end() && found->principal == id ? found->time : kDefaultRivalTime;
+}
+
+bool PrincipalTable::restore_rival_times(std::vector<RivalTime> times) {
+  rival_times_ = std::move(times);
+  return std::ranges::is_sorted(rival_times_, {}, &RivalTime::principal) &&
+         std::ranges::all_of(rival_times_,
+                             [](RivalTime it) { return it.time <= kLongestRivalTime; });
+}
+
 Failed PrincipalTable::why_not_in_force(nopaxos::Credential credential) const {
   const auto found = by_id_.find(principal_of(credential));
   if (version_ >= nopaxos::kVersion2 && found != by_id_.end() &&
@@ -213,6 +226,7 @@ void PrincipalTable::suspend_all() {
 
 void PrincipalTable::copy_without_graces(const PrincipalTable& predecessor) {
   begin_restore(predecessor.last_id_);
+  rival_times_ = predecessor.rival_times_;
   for (const auto& [name, account] : predecessor.by_name_) {
     Account copy = *account;
     copy.grace_until = now_;

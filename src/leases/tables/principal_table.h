@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstddef>
+#include <vector>
 
 #include "leases/containers/table.h"
 #include "leases/lease_clock.h"
@@ -45,6 +46,11 @@ struct CountedAccount {
 
 void save(Bytes& out, Position position, const Account& account);
 
+struct RivalTime {
+  PrincipalId principal = 0;
+  Millis time{};
+};
+
 // The principals. It holds no key: a sequencer derives a principal's key from its credential.
 class PrincipalTable {
  public:
@@ -55,6 +61,8 @@ class PrincipalTable {
   [[nodiscard]] const Account* authenticate(nopaxos::Credential credential) const;
   [[nodiscard]] const Account* find(PrincipalId id) const;  // Null if it was removed.
   [[nodiscard]] const Account* find(const Bytes& name) const;
+  // For how long rivals must be heard before an overdue lease of this principal's yields.
+  [[nodiscard]] Millis rival_time(PrincipalId id) const;
   [[nodiscard]] Failed why_not_in_force(nopaxos::Credential credential) const;
 
   Result apply(const Administer& request);  // It must be valid and permitted.
@@ -65,6 +73,9 @@ class PrincipalTable {
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] PrincipalId last_id() const { return last_id_; }
   [[nodiscard]] Table<Account>& rows() { return rows_; }  // For snapshots.
+  // Likewise. Only those that differ from the default, by their principals' ids.
+  [[nodiscard]] const std::vector<RivalTime>& rival_times() const { return rival_times_; }
+  [[nodiscard]] bool restore_rival_times(std::vector<RivalTime> times);
 
   // For a new table, after a loss or a restore.
   void copy_without_graces(const PrincipalTable& predecessor);
@@ -95,6 +106,7 @@ class PrincipalTable {
   Table<Account> rows_;
   absl::flat_hash_map<PrincipalId, const Account*> by_id_;
   absl::btree_map<Bytes, const Account*> by_name_;
+  std::vector<RivalTime> rival_times_;
   PrincipalId last_id_ = 0;
 };
 

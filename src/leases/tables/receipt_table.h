@@ -62,7 +62,7 @@ class ReceiptTable {
  public:
   using Execute = absl::FunctionRef<Result(const LeaseOperation&)>;
 
-  ReceiptTable(const ClaimTable& claims, const PrincipalTable& principals, const LeaseTime& now,
+  ReceiptTable(const ClaimTable& claims, const PrincipalTable& principals, const Now& now,
                const Limits& limits, const nopaxos::ClusterVersion& version)
       : claims_(claims), principals_(principals), now_(now), limits_(limits), version_(version) {}
 
@@ -107,7 +107,7 @@ class ReceiptTable {
 
   const ClaimTable& claims_;
   const PrincipalTable& principals_;
-  const LeaseTime& now_;
+  const Now& now_;
   const Limits& limits_;
   const nopaxos::ClusterVersion& version_;
   Table<Receipt> rows_;

@@ -1,0 +1,225 @@
+// Leases whose deadlines pass while the batches say that holders may be unheard.
+#include <functional>
+
+#include "unit/leases/gangs.h"
+
+namespace tidelock::leases {
+namespace {
+
+class Overdue : public Gangs {
+ protected:
+  // `call` comes first, and then after each `pause`. The time ends early once it returns true.
+  Duration doubt_for(Duration length, const std::function<bool()>& call = {},
+                     Duration pause = 200ms) {
+    const Duration began = service.clock;
+    for (Duration next = began;; service.tick_at(service.clock + kTick)) {
+      if (call && service.clock >= next) {
+        if (call()) break;
+        next += pause;
+      }
+      if (service.clock >= began + length) break;
+      service.machine.note_doubt();
+    }
+    return service.clock - began;
+  }
+  static auto tries(User& user, const Bytes& name, const Terms& terms = {1min}) {
+    return [=, &user] { return is<Granted>(user.try_acquire(name, terms)); };
+  }
+  static auto confirms(User& user, Handle place) {
+    return [=, &user] { return is<Granted>(user.write(Confirm{place})); };
+  }
+  static auto polls(Job& job) {
+    return [&] { return job.confirm() > kWaiting; };
+  }
+  Census census() { return service.machine.census(); }
+};
+
+TEST_F(Overdue, IsKeptAndCanBeRenewedIfNobodyAsks) {
+  const Handle lease = ada.hold("printer", {3s});
+  doubt_for(50s);
+  reload();
+  EXPECT_EQ(census().lease_time, 50s);
+  EXPECT_EQ(census().doubt, 50s);
+  EXPECT_EQ(service.get("printer").holders.at(0).remaining, 1ms);
+  EXPECT_TRUE(service.validate("printer", lease.token));
+  EXPECT_TRUE(is<Renewed>(ada.write(Renew{lease})));
+  EXPECT_EQ(service.get("printer").holders.at(0).remaining, 3s);
+  EXPECT_EQ(census().overdue.renewed, 1);
+}
+
+TEST_F(Overdue, EndsAMinuteAfterItsDeadline) {
+  const Handle lease = ada.hold("printer", {3s});
+  doubt_for(63s - kTick);
+  EXPECT_TRUE(service.validate("printer", lease.token));
+  doubt_for(kTick);
+  EXPECT_EQ(reason(ada.write(Renew{lease})), Reason::kGone);
+  EXPECT_THAT(events(), ElementsAre(Event::kGranted, Event::kExpired));
+}
+
+TEST_F(Overdue, EndsAfterTwoSecondsWithoutDoubtAndItsWaiterIsCalledUnasked) {
+  const Handle lease = ada.hold("printer", {3s});
+  doubt_for(10s);
+  const Handle place = bob.queue("printer");
+  service.pass(1s);
+  reload();
+  service.pass(1s - kTick);
+  EXPECT_TRUE(service.validate("printer", lease.token));
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{place})));
+  service.pass(kTick);
+  EXPECT_THAT(service.take_called(), ElementsAre(place.token));
+  EXPECT_EQ(census().doubt, 0s);
+}
+
+TEST_F(Overdue, DoubtLongBeforeADeadlineDoesNotMoveIt) {
+  ada.hold("printer", {10s});
+  doubt_for(8s);
+  service.pass(2s - 1ms);
+  EXPECT_TRUE(is<Busy>(bob.try_acquire("printer")));
+  service.pass(1ms);
+  bob.hold("printer");
+}
+
+TEST_F(Overdue, ABriefDoubtDelaysByNoMoreThanItsLength) {
+  ada.hold("printer", {3s});
+  service.pass(2s);
+  doubt_for(60ms);
+  service.pass(1s - 1ms);
+  EXPECT_TRUE(is<Busy>(bob.try_acquire("printer")));
+  service.pass(1ms);
+  bob.hold("printer");
+}
+
+TEST_F(Overdue, YieldsToAWaiterThatIsHeardForFourSecondsFromTwoBeforeTheDeadline) {
+  const Handle lease = ada.hold("printer", {10s});
+  EXPECT_EQ(doubt_for(1min, confirms(bob, bob.queue("printer"))), 12s);
+  EXPECT_EQ(reason(ada.write(Renew{lease})), Reason::kGone);
+  EXPECT_THAT(events(), ElementsAre(Event::kGranted, Event::kExpired, Event::kGranted));
+  EXPECT_EQ(census().overdue.yielded, 1);
+}
+
+TEST_F(Overdue, YieldsToACallerThatKeepsTryingAndTellsItWhenToReturn) {
+  ada.hold("printer", {3s});
+  doubt_for(10s);
+  int refusals = 0;
+  for (Result answer; is<Busy>(answer = bob.try_acquire("printer")); ++refusals) {
+    reload();
+    doubt_for(as<Busy>(answer).lease.holders.at(0).remaining);
+  }
+  EXPECT_EQ(refusals, 4);
+  EXPECT_EQ(census().lease_time, 14s);
+}
+
+TEST_F(Overdue, OneCallProvesAtMostASecondAndACrowdNoMoreThanOneRival) {
+  ada.hold("rare", {3s});
+  doubt_for(5s);
+  EXPECT_EQ(doubt_for(1min, tries(bob, "rare"), 5s), 20s);
+  ada.hold("crowded", {3s});
+  EXPECT_EQ(doubt_for(
+                1min, [&] { return tries(bob, "crowded")() || tries(cat, "crowded")(); }, kTick),
+            5s);
+}
+
+TEST_F(Overdue, ARenewalBeginsItsRivalsTimeAnew) {
+  const Handle lease = ada.hold("printer", {1s});
+  doubt_for(kTick);
+  doubt_for(3800ms, tries(bob, "printer"));
+  EXPECT_TRUE(is<Renewed>(ada.write(Renew{lease})));
+  EXPECT_EQ(doubt_for(1min, tries(bob, "printer")), 4s);
+}
+
+TEST_F(Overdue, ReadsAndCallsForACordonedNameAreNoRivals) {
+  const Handle read = ada.hold("read", {3s});
+  const Handle cordoned = ada.hold("cordoned", {3s});
+  as<CordonState>(cat.write(Cordon{"cordoned", "repairs"}));
+  doubt_for(20s, [&] { return service.get("read").holders.empty() || tries(bob, "cordoned")(); });
+  EXPECT_TRUE(is<Renewed>(ada.write(Renew{read})));
+  EXPECT_TRUE(is<Renewed>(ada.write(Renew{cordoned})));
+}
+
+TEST_F(Overdue, APreemptorsVictimEndsAtItsDeadlineAndNoSooner) {
+  ada.hold("printer", {3s});
+  const Secret secret = bob.new_secret();
+  const Preempt preempt{{"printer", secret, {1min}, 1min}};
+  const Handle place{as<Queued>(bob.write(preempt)).place, secret};
+  EXPECT_EQ(doubt_for(1min, confirms(bob, place), kTick), 3s);
+}
+
+TEST_F(Overdue, AllHoldersOfASharedNameYieldSideBySide) {
+  std::vector<User> readers;
+  for (int i = 0; i < 200; ++i) readers.emplace_back(service).hold("file", {3s + i * 1ms, kShared});
+  EXPECT_LE(doubt_for(1min, confirms(bob, bob.queue("file"))), 5400ms);
+}
+
+TEST_F(Overdue, ASemaphoresRivalEndsOnlyTheLeaseWhoseRoomItNeeds) {
+  const Handle first = ada.hold("pool", {3s, 2});
+  const Handle second = cat.hold("pool", {3s, 2});
+  EXPECT_EQ(doubt_for(1min, tries(bob, "pool", {1min, 2})), 5s);
+  EXPECT_EQ(reason(ada.write(Renew{first})), Reason::kGone);
+  EXPECT_TRUE(is<Renewed>(cat.write(Renew{second})));
+}
+
+TEST_F(Overdue, AnAcquireOfSeveralNamesIsARivalForAllAtOnce) {
+  AcquireAll all{.terms = {1min}};
+  for (const Bytes& name : machines(10)) {
+    ada.hold(name, {3s});
+    all.members.push_back({name, bob.new_secret()});
+  }
+  EXPECT_EQ(doubt_for(1min, [&] { return is<GrantedAll>(bob.write(all)); }), 5s);
+}
+
+TEST_F(Overdue, AWaitingGangIsARivalForAllItsNamesAtOnce) {
+  for (const Bytes& name : machines(3000)) ada.hold(name, {3s});
+  Job job(bob, "job", machines(3000));
+  job.ask();
+  const Duration waited = doubt_for(1min, polls(job), 60ms);
+  EXPECT_GE(waited, 5s);
+  EXPECT_LE(waited, 6s);
+}
+
+TEST_F(Overdue, AGangsLeaseYieldsToARivalForOneOfItsMembers) {
+  Job job(ada, "job", machines(5), 3s);
+  win(job, "job");
+  EXPECT_EQ(doubt_for(1min, confirms(bob, bob.queue("m/3"))), 5s);
+  EXPECT_EQ(reason(ada.write(Renew{job.lease})), Reason::kGone);
+  cat.hold("m/4");
+}
+
+TEST_F(Overdue, ASilentGangKeepsItsPlacesButNoFreeNameFromARival) {
+  cat.hold("a", {1h});
+  Job job(ada, "job", {"a", "b"});
+  job.ask();
+  doubt_for(20s);
+  EXPECT_EQ(job.confirm(), kWaiting);
+  EXPECT_EQ(doubt_for(1min, tries(bob, "b")), kGangSilence);
+}
+
+TEST_F(Overdue, AWaitersPlaceOutlastsTheDoubtButNotItsWait) {
+  ada.hold("printer", {1h});
+  const Handle patient = bob.queue("printer", {1s}, 1h);
+  const Handle hasty = cat.queue("printer", {1s}, 10s);
+  doubt_for(50s);
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{patient})));
+  EXPECT_EQ(reason(cat.write(Confirm{hasty})), Reason::kGone);
+}
+
+TEST_F(Overdue, InDoubtATurnLastsUntilItsWaiterCountsAsSilent) {
+  const Handle lease = ada.hold("printer", {1h});
+  doubt_for(10s);
+  const Handle first = bob.queue("printer");
+  const Handle second = cat.queue("printer");
+  ada.release(lease);
+  EXPECT_EQ(doubt_for(1min, confirms(cat, second)), kWaiterSilence);
+  EXPECT_LE(std::ranges::count(service.take_called(), first.token), 30);
+}
+
+TEST_F(Overdue, CanBeAdoptedAtOnce) {
+  const Handle lease = ada.hold("printer", {3s});
+  doubt_for(4s, tries(cat, "printer"));
+  const Secret secret = bob.new_secret();
+  const auto pending = as<AdoptionPending>(bob.write(Adopt{lease, secret}));
+  EXPECT_TRUE(is<Adopted>(bob.write(Adopt{{pending.ticket, secret}, secret})));
+  EXPECT_EQ(doubt_for(1min, tries(cat, "printer")), 5s);
+}
+
+}  // namespace
+}  // namespace tidelock::leases

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "bench/load/sizing.h"
+#include "bench/turns/admission.h"
 #include "net/clock.h"
 
 namespace tidelock::bench {
@@ -35,6 +36,7 @@ void Household::populate() {
   for (std::optional<Actor>& actor : actors) actor.emplace(endpoint, script);
   if (roster) roster->join_connection();
   if (is_lone()) return;
+  endpoint.connection().share_by(std::make_unique<Admission>());
   endpoint.socket().enlarge_buffers();
   endpoint.socket().accept_trains();
 }

@@ -38,11 +38,6 @@ Roster::Roster(Endpoint& endpoint, const Script& script, RowStore& store, std::u
   for (ClientRow& client : rows_) client.roster = this;
 }
 
-void Roster::join_connection() {
-  buried_ = 0;
-  connection().add_client();  // With a witness that makes two, so that they take turns.
-}
-
 OpenOffers::Stub Roster::open_offer(Instant due, Instant now) {
   return around_.offers.open(due, now, Carrier::kRow);
 }

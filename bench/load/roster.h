@@ -22,7 +22,7 @@ class Roster {
   [[nodiscard]] std::span<ClientRow> rows() { return rows_; }
   [[nodiscard]] std::uint32_t household() const { return household_; }
 
-  void join_connection();                      // Whenever the endpoint has a new one.
+  void join_connection() { buried_ = 0; }      // Whenever the endpoint has a new one.
   void enrol(ClientRow& client, Instant now);  // Otherwise its first write does.
   void perform(ClientRow& client, Verb verb, Instant due, Instant now);
   void on_alarm(Sleeper& row, Instant now);

@@ -165,7 +165,7 @@ struct ClientState {
 };
 
 // It takes turns with the other clients of its socket, by the library's rule.
-struct ClientRow final : client::Admission::Applicant, Sleeper, ClientState {
+struct ClientRow final : client::Applicant, Sleeper, ClientState {
   ClientRow() : Sleeper{.client = this, .type = Type::kClient} {}
 
   void revive(CallRow& call);

@@ -2,6 +2,7 @@
 // prints its figures, which journal/busy-connections.md compares.
 #include <cmath>
 
+#include "bench/turns/admission.h"
 #include "sim/holders.h"
 #include "support/known_issue.h"
 
@@ -39,6 +40,7 @@ class SharedSocket final : public Process, private client::Link {
         connection_({{.sequencers = {Address::of(nopaxos::sequencer_node(0)).endpoint()}}}, *this,
                     world.random.entropy()),
         figures_(figures) {
+    if (clients > 1) connection_.share_by(std::make_unique<bench::Admission>());
     while (clients_.size() < clients) clients_.emplace_back(connection_).enrol(now());
     wake();
   }

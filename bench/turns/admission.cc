@@ -1,8 +1,8 @@
-#include "client/admission.h"
+#include "bench/turns/admission.h"
 
 #include <utility>
 
-namespace tidelock::client {
+namespace tidelock::bench {
 namespace {
 
 // A window holds at least this much time, so that it rides out the servers' hiccups.
@@ -42,14 +42,14 @@ bool Admission::admit(Applicant& applicant, Priority priority, std::size_t other
   const bool is_urgent = priority == Priority::kUrgent;
   const bool is_first = urgent_line_.empty() && (is_urgent || fresh_line_.empty());
   if (has_turn_[priority] == &applicant || (is_first && others < window(priority))) return true;
-  if (auto& place = applicant.urgent_place_; is_urgent) {
+  if (auto& place = applicant.urgent_place; is_urgent) {
     if (place.is_linked() && place.until <= safe_until) return false;
     place.unlink();
     place.until = safe_until;
     urgent_line_.insert(place);
-  } else if (!applicant.fresh_place_.is_linked()) {
-    applicant.fresh_place_.until = now + kFreshInLine;
-    fresh_line_.push_back(applicant.fresh_place_);
+  } else if (!applicant.fresh_place.is_linked()) {
+    applicant.fresh_place.until = now + kFreshInLine;
+    fresh_line_.push_back(applicant.fresh_place);
   }
   return false;
 }
@@ -77,7 +77,7 @@ void Admission::enter_stale_line(Applicant& applicant, Instant deadline) {
   applicant.leave_stale_line();
   if (deadline == kNever) return;
   const Instant span = deadline - deadline.time_since_epoch() % kSpanOfAStaleLine;
-  stale_lines_[span].push_back(applicant.stale_place_);
+  stale_lines_[span].push_back(applicant.stale_place);
 }
 
 bool Admission::give_stale_turn(const std::uint32_t& open, Instant now) {
@@ -99,9 +99,9 @@ bool Admission::give_stale_turn(const std::uint32_t& open, Instant now) {
 
 void Admission::give_turn(Applicant& applicant, Priority priority, Instant now) {
   if (priority == Priority::kUrgent) {
-    applicant.urgent_place_.unlink();
+    applicant.urgent_place.unlink();
   } else {
-    applicant.fresh_place_.unlink();
+    applicant.fresh_place.unlink();
   }
   has_turn_[priority] = &applicant;
   applicant.take_turn(now);
@@ -151,4 +151,4 @@ void Admission::note_write(Duration took, Instant now) {
   shortest_writes_[0] = std::min(shortest_writes_[0], took);
 }
 
-}  // namespace tidelock::client
+}  // namespace tidelock::bench

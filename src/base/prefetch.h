@@ -20,6 +20,15 @@ inline void prefetch_line(const void* start, std::size_t offset = 0) {
   asm volatile("");
 }
 
+// The same for a line that is about to be written, and that another core may have.
+inline void prefetch_line_to_write(const void* start, std::size_t offset = 0) {
+#ifdef __x86_64__
+  asm volatile("prefetchw (%0)" : : "r"(reinterpret_cast<std::uintptr_t>(start) + offset));
+#else
+  prefetch_line(start, offset);
+#endif
+}
+
 // For bytes that end where a cache line does.
 inline void prefetch_aligned_bytes(const void* start, std::size_t size) {
   for (std::size_t at = 0; at < size; at += kCacheLine) prefetch_line(start, at);

@@ -20,7 +20,7 @@ using SeatMask = Bytes;
 }
 
 inline void add_seat(SeatMask& mask, Seat seat) {
-  if (seat / 8U >= mask.size()) mask.resize(seat / 8U + 1);
+  while (seat / 8U >= mask.size()) mask.push_back(0);
   char& byte = mask[seat / 8U];
   byte = static_cast<char>(static_cast<unsigned char>(byte) | 1U << seat % 8U);
 }

@@ -179,6 +179,8 @@ bool is_valid_name(ByteView name) {
   return odd == 0;
 }
 
+Problem find_problem_in_keep_alive(const KeepAlive& request) { return in_keep_alive(request); }
+
 Problem find_problem_in_name(ByteView name) { return in_name(name); }
 
 Problem find_problem(const Operation& operation, const Limits& limits) {

@@ -18,6 +18,7 @@ inline constexpr Limits kWidestLimits{.max_ttl = 365 * 24h, .max_wait = 365 * 24
 [[nodiscard]] Problem find_problem(const Operation& operation, const Limits& limits);
 [[nodiscard]] Problem find_problem(const Request& request, const Limits& limits);
 
+[[nodiscard]] Problem find_problem_in_keep_alive(const KeepAlive& request);
 [[nodiscard]] Problem find_problem_in_name(ByteView name);
 [[nodiscard]] bool is_valid_name(ByteView name);
 

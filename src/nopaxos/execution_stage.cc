@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "nopaxos/execution.h"
 #include "wire/codec.h"
 
 namespace tidelock::nopaxos {
@@ -10,24 +11,8 @@ namespace {
 
 constexpr std::size_t kRoomForOtherJobs = 16;
 constexpr std::size_t kBriefJobs = 4;
-
-// What the state machine talks to while it executes one slot. It keeps `execution` up to date.
-class SlotSink final : public OutputSink {
- public:
-  SlotSink(Execution& execution, Job& job) : execution_(execution), job_(job) {}
-
-  void emit(const Output& output) override {
-    if (job_.awaited) job_.outputs.add(output);
-  }
-  [[nodiscard]] bool listens() const override { return job_.awaited; }
-
-  void begin_request(const Request& request) override { execution_.request = &request; }
-  void end_requests() override { execution_.request = nullptr; }
-
- private:
-  Execution& execution_;
-  Job& job_;
-};
+// Fewer are done before another thread could have woken.
+constexpr std::size_t kJobsWorthOverlapping = 8;
 
 // Another core wrote its batch, and read its last outputs.
 void prefetch_buffers(const Job& job) {
@@ -38,6 +23,19 @@ void prefetch_buffers(const Job& job) {
 }
 
 }  // namespace
+
+void ExecutionStage::Desk::begin(Job& job, bool may_be_held) {
+  job_ = &job;
+  slot_ = job.kind == Job::Kind::kApply ? job.mark.slot : Slot{};
+  listens_ = job.awaited || job.kind == Job::Kind::kRead;
+  may_be_held_ = may_be_held;
+}
+
+void ExecutionStage::Desk::begin_request(const Request& request) {
+  this_threads_execution = {slot_, &request};
+}
+
+void ExecutionStage::Desk::end_requests() { this_threads_execution = {slot_}; }
 
 ExecutionStage::ExecutionStage(StateMachine& machine, std::size_t depth)
     : jobs_(depth + kRoomForOtherJobs), machine_(machine), depth_(depth) {}
@@ -55,16 +53,19 @@ bool ExecutionStage::is_brief() {
 
 bool ExecutionStage::work() {
   using enum Job::Kind;
-  const std::size_t pending = jobs_.pending();
-  if (pending > 2) prefetch_aligned_row(&jobs_.pending_job(2));
-  if (pending > 1) prefetch_buffers(jobs_.pending_job(1));
-  Job& job = jobs_.pending_job(0);
+  const std::size_t waiting = jobs_.pending() - begun_;
+  if (waiting > 2) prefetch_aligned_row(&jobs_.pending_job(begun_ + 2));
+  if (waiting > 1) prefetch_buffers(jobs_.pending_job(begun_ + 1));
+  Job& job = jobs_.pending_job(begun_);
+  Desk& desk = desks_[(first_desk_ + begun_) % kDesks];
+  desk.begin(job, begun_ > 0 || waiting >= kJobsWorthOverlapping);
+  ++begun_;
   switch (job.kind) {
     case kApply:
-      apply(job);
+      apply(job, desk);
       break;
     case kRead:
-      read(job);
+      read(job, desk);
       break;
     case kFetch:
       job.pieces.clear();
@@ -90,11 +91,28 @@ bool ExecutionStage::work() {
       machine_.abandon_snapshot();
       break;
   }
-  jobs_.finish_first();
-  return job.kind != kApply || job.awaited;
+  const bool is_urgent = job.kind != kApply || job.awaited;
+  finish_released();
+  if (begun_ == kDesks || begun_ == jobs_.pending()) settle();
+  return is_urgent;
 }
 
-void ExecutionStage::apply(Job& job) {
+void ExecutionStage::settle() {
+  if (begun_ == 0) return;
+  machine_.settle();
+  finish_released();
+}
+
+void ExecutionStage::finish_released() {
+  this_threads_execution = {};
+  for (; begun_ > 0 && !desks_[first_desk_].is_held(); --begun_) {
+    jobs_.finish_first();
+    first_desk_ = (first_desk_ + 1) % kDesks;
+  }
+  if (begun_ == 0) first_desk_ = 0;  // So one desk stays in the cache.
+}
+
+void ExecutionStage::apply(Job& job, Desk& desk) {
   job.outputs.clear();
   job.fingerprint.reset();
   job.extra_weight = 0;
@@ -104,34 +122,32 @@ void ExecutionStage::apply(Job& job) {
     machine_.resume_above(session->resumed.value);
     if (session->waits) machine_.wait_out_predecessor(session->resumed.value);
   }
-  if (const auto* stamped = std::get_if<Stamped>(&job.entry)) execute(job, stamped->batch);
+  if (const auto* stamped = std::get_if<Stamped>(&job.entry)) execute(job, desk, stamped->batch);
 }
 
-void ExecutionStage::execute(Job& job, ByteView batch) {
-  batch_.parse(batch);
-  if (!batch_.is_whole()) return;  // Every replica skips a malformed batch alike.
+void ExecutionStage::execute(Job& job, Desk& desk, ByteView batch) {
+  ParsedBatch& parsed = desk.batch;
+  parsed.parse(batch);
+  if (!parsed.is_whole()) return;  // Every replica skips a malformed batch alike.
   if (job.awaited && encoding_of(batch) == BatchEncoding::kCompact) {
-    job.outputs.name_by_place(batch_hash(batch), batch_.requests());
+    job.outputs.name_by_place(batch_hash(batch), parsed.requests());
   }
-  if (const std::optional date = batch_.date()) machine_.note_date(*date);
-  execution_ = {job.mark.slot};
-  SlotSink sink(execution_, job);
-  machine_.note_withheld(batch_.header().withheld);
+  if (const std::optional date = parsed.date()) machine_.note_date(*date);
+  desk.end_requests();
+  machine_.note_withheld(parsed.header().withheld);
   if (is_in_doubt(batch)) machine_.note_doubt();
-  machine_.execute(batch_.header().clock, batch_.requests(), sink);
-  execution_ = {};
+  machine_.execute(parsed.header().clock, parsed.requests(), desk);
   job.fingerprint = machine_.take_fingerprint();
   job.extra_weight =
-      std::max({machine_.weight(), batch_.plain_bytes(), batch.size()}) - batch.size();
+      std::max({machine_.weight(), parsed.plain_bytes(), batch.size()}) - batch.size();
 }
 
-void ExecutionStage::read(Job& job) {
+void ExecutionStage::read(Job& job, Desk& desk) {
   job.outputs.clear();
   job.awaited = true;
-  requests_.clear();
-  for_each_request(job.piece, [&](const Request& read, ByteView) { requests_.push_back(read); });
-  SlotSink sink(execution_, job);
-  machine_.read(requests_, sink);
+  desk.reads.clear();
+  for_each_request(job.piece, [&](const Request& read, ByteView) { desk.reads.push_back(read); });
+  machine_.read(desk.reads, desk);
 }
 
 // The replica asks for several pieces ahead, so some jobs come after the last.

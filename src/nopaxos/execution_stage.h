@@ -1,11 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
-#include "nopaxos/execution.h"
 #include "nopaxos/job_ring.h"
 #include "nopaxos/packed_outputs.h"
 #include "nopaxos/state_machine.h"
@@ -70,25 +70,56 @@ class ExecutionStage {
   [[nodiscard]] bool has_work() const { return jobs_.pending() > 0; }
   // Whether all that work will take less time than it takes to wake another thread and hear back.
   [[nodiscard]] bool is_brief();
-  // Does the next job. Returns whether the replica should collect it soon.
+  // Begins the next job. Returns whether the replica should collect it soon. While many wait, the
+  // machine may finish one during later calls, but it finishes all before has_work() is false.
   bool work();
+  void
+  settle();  // Finishes those that were begun. Until then the machine's threads may be at work.
   // Lets the replica collect the jobs that are done.
   void report() { jobs_.report(); }
-  [[nodiscard]] const Execution& execution() const { return execution_; }
 
  private:
-  void apply(Job& job);
-  void execute(Job& job, ByteView batch);
-  void read(Job& job);
+  // A job that has begun, and what the state machine talks to meanwhile.
+  class Desk final : public OutputSink {
+   public:
+    void begin(Job& job, bool may_be_held);
+    [[nodiscard]] bool is_held() const { return is_held_; }
+
+    void emit(const Output& output) override {
+      if (listens_) job_->outputs.add(output);
+    }
+    [[nodiscard]] bool listens() const override { return listens_; }
+    [[nodiscard]] bool may_be_held() const override { return may_be_held_; }
+    void hold() override { is_held_ = true; }
+    void release() override { is_held_ = false; }
+    void begin_request(const Request& request) override;
+    void end_requests() override;
+
+    ParsedBatch batch;
+    std::vector<Request> reads;
+
+   private:
+    Job* job_ = nullptr;
+    Slot slot_;
+    bool listens_ = false;
+    bool may_be_held_ = false;
+    bool is_held_ = false;
+  };
+  static constexpr std::size_t kDesks = 64;
+
+  void apply(Job& job, Desk& desk);
+  void execute(Job& job, Desk& desk, ByteView batch);
+  void read(Job& job, Desk& desk);
   void continue_snapshot(Job& job);
+  void finish_released();
 
   JobRing<Job> jobs_;
   StateMachine& machine_;
   std::size_t depth_;
-  Execution execution_;
   bool drafting_ = false;
-  ParsedBatch batch_;
-  std::vector<Request> requests_;  // Those of a read.
+  std::array<Desk, kDesks> desks_;  // A ring.
+  std::size_t first_desk_ = 0;
+  std::size_t begun_ = 0;  // And not finished.
 };
 
 }  // namespace tidelock::nopaxos

@@ -2,7 +2,9 @@
 // snapshot, and runs its journal as the leader would. See journal/cheaper-requests.md.
 //
 //   tidelock bench WORKLOAD --folder FOLDER
-//   replay_costs FOLDER/tidelock.toml [SECONDS]    Times the last seconds of the log, by default 5.
+//   replay_costs FOLDER/tidelock.toml [SECONDS [THREADS]]
+//
+// It times the last seconds of the log, by default 5, with so many threads for the side lanes.
 #include <fmt/core.h>
 
 #include <chrono>
@@ -16,6 +18,7 @@
 #include "nopaxos/execution_stage.h"
 #include "protocol/parsed_batch.h"
 #include "server/disk_options.h"
+#include "server/replica/lane_threads.h"
 #include "storage/checksum.h"
 #include "storage/storage.h"
 
@@ -25,7 +28,7 @@ namespace {
 using nopaxos::Entry;
 using nopaxos::Job;
 
-constexpr std::size_t kSlotsPerTurn = 32;
+constexpr std::size_t kSlotsPerTurn = 128;
 
 std::vector<Entry> entries_after(nopaxos::Slot snapshot, storage::Storage& storage) {
   nopaxos::Recovered recovered = storage.take_recovered();
@@ -85,9 +88,9 @@ nopaxos::WallTime date_of(const Entry& entry) {
 
 // A profiler can select this function's calls.
 [[gnu::noinline]] Duration timed_work(nopaxos::ExecutionStage& stage) {
-  const Instant began = net::read_clock(CLOCK_THREAD_CPUTIME_ID) + Instant{};
+  const Duration began = net::read_clock(CLOCK_MONOTONIC);
   while (stage.has_work()) stage.work();
-  return net::read_clock(CLOCK_THREAD_CPUTIME_ID) + Instant{} - began;
+  return net::read_clock(CLOCK_MONOTONIC) - began;
 }
 
 // Two builds that give the same hash gave the same results and fingerprints.
@@ -117,10 +120,12 @@ struct Replay {
   }
 };
 
-void measure(const config::Config& config, Duration timed) {
+void measure(const config::Config& config, Duration timed, std::size_t threads) {
   storage::PosixDisk disk(server::disk_options(config, 0));
   storage::Storage storage(disk, server::disk_options(config, 0).owner, net::system_entropy);
-  leases::LeaseMachine machine(config.limits);
+  const server::CrashReporter reporter("replay");
+  server::LaneThreads lanes(threads, reporter);
+  leases::LeaseMachine machine(config.limits, {.crew = lanes.crew()});
   const std::shared_ptr snapshot = storage.snapshots().latest();
   if (snapshot) restore(*snapshot, machine);
   const std::vector entries =
@@ -139,12 +144,14 @@ void measure(const config::Config& config, Duration timed) {
 
   Replay replay{nopaxos::ExecutionStage(machine)};
   replay.run(std::span(entries).first(window.data() - entries.data()), /*is_timed=*/false);
+  const Duration cpu_before = net::read_clock(CLOCK_PROCESS_CPUTIME_ID);
   const Duration took = replay.run(window, /*is_timed=*/true);
+  const Duration cpu = net::read_clock(CLOCK_PROCESS_CPUTIME_ID) - cpu_before;
   for (const auto& [kind, count] : contents.kinds)
     fmt::print("{:14}{:5.1f}%\n", kind, 100.0 * count / contents.requests);
-  fmt::print("{} requests in {} slots, {} leases, hash {:016x}\n{} ns a request\n",
+  fmt::print("{} requests in {} slots, {} leases, hash {:016x}\n{} ns a request, {} of CPU\n",
              contents.requests, window.size(), machine.census().leases, replay.hash,
-             took.count() / contents.requests);
+             took.count() / contents.requests, cpu.count() / contents.requests);
   std::fflush(stdout);
   std::_Exit(0);  // Freeing the tables would only blur a profile.
 }
@@ -153,7 +160,8 @@ void measure(const config::Config& config, Duration timed) {
 }  // namespace tidelock
 
 int main(int count, char** words) {
-  if (count < 2) return std::fputs("usage: replay_costs CONFIGURATION [SECONDS]\n", stderr), 2;
+  if (count < 2)
+    return std::fputs("usage: replay_costs CONFIGURATION [SECONDS [THREADS]]\n", stderr), 2;
   const std::chrono::seconds timed(count > 2 ? std::atoi(words[2]) : 5);
-  tidelock::measure(tidelock::config::load(words[1]), timed);
+  tidelock::measure(tidelock::config::load(words[1]), timed, count > 3 ? std::atoi(words[3]) : 0);
 }

@@ -33,13 +33,17 @@ using ShortHash = std::uint32_t;
 template <class Key, class Row, auto kKeyOf>
 class HashIndex {
  public:
+  // One that has a share of the keys uses that share of the tables, so it takes less of the cache.
+  explicit HashIndex(std::size_t shared_among = 1)
+      : shard_mask_(static_cast<ShortHash>(shards_.size() / shared_among - 1)) {}
+
   static ShortHash hash(const Key& key) { return static_cast<ShortHash>(hash_of(key)); }
 
   // Its key must not be here yet. A caller that has the hash of the key already can pass it.
   void insert(Row& row) { insert(row, hash(key_of(row))); }
   void insert(Row& row, ShortHash hash) {
     if (offset_ == kCacheLine) offset_ = offset_of(row);
-    shard_of(hash).insert(checked_entry_of(row, hash), load_limit(hash >> kHashBits));
+    shard_of(hash).insert(checked_entry_of(row, hash), load_limit(shard_number(hash)));
   }
 
   // Fills an empty index on all cores, with the rows that `row_at` gives for numbers below `end`.
@@ -55,7 +59,7 @@ class HashIndex {
     const Grouped<Entry> by_shard(end, shards_.size(), [&](std::size_t i, const auto& add) {
       if (Row* row = row_at(i)) {
         const ShortHash hashed = hash_of_row(*row);
-        add(hashed >> kHashBits, checked_entry_of(*row, hashed));
+        add(shard_number(hashed), checked_entry_of(*row, hashed));
       }
     });
     std::vector<std::vector<Row*>> left_out(shards_.size());
@@ -210,8 +214,11 @@ class HashIndex {
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
     return reinterpret_cast<Row*>((entry >> kHashBits) * kCacheLine + offset_);
   }
-  Shard& shard_of(ShortHash hash) { return shards_[hash >> kHashBits]; }
-  [[nodiscard]] const Shard& shard_of(ShortHash hash) const { return shards_[hash >> kHashBits]; }
+  [[nodiscard]] std::size_t shard_number(ShortHash hash) const {
+    return hash >> kHashBits & shard_mask_;
+  }
+  Shard& shard_of(ShortHash hash) { return shards_[shard_number(hash)]; }
+  [[nodiscard]] const Shard& shard_of(ShortHash hash) const { return shards_[shard_number(hash)]; }
 
   void each_line_of(ShortHash hash, const auto& use) const {
     const Shard& shard = shard_of(hash);
@@ -257,6 +264,7 @@ class HashIndex {
 
   std::array<Shard, std::size_t{1} << (32 - kHashBits)> shards_;
   std::size_t offset_ = kCacheLine;  // Of every row in its line. This means that none has come yet.
+  ShortHash shard_mask_;
   std::size_t dismantled_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 
+#include <atomic>
 #include <bit>
 #include <mutex>
 
@@ -18,7 +19,7 @@ constexpr std::uint32_t kHostsPerChunk = 1U << 12;
 struct HostCell {
   std::array<char, kMaxHost> bytes;
   std::uint32_t size;
-  std::uint32_t users;  // In a free cell, the number of the next free one.
+  std::atomic<std::uint32_t> users;  // In a free cell, the number of the next free one.
 };
 
 // For the whole process. Cells never move, so they are read without the mutex.
@@ -31,7 +32,7 @@ class HostCells {
     const std::scoped_lock lock(mutex_);
     if (free_ > 0) {
       --free_;
-      return std::exchange(first_free_, (*this)[first_free_].users);
+      return std::exchange(first_free_, (*this)[first_free_].users.load());
     }
     check(used_ < kHostCells, "every host has a cell");
     if (used_ % kHostsPerChunk == 0) chunks_[used_ / kHostsPerChunk] = new HostCell[kHostsPerChunk];

@@ -11,8 +11,7 @@ namespace tidelock::leases {
 
 // An Actor's host in four bytes. An IPv4 address is stored as it is. Any other host is the number
 // of a cell that its copies share, in the range of multicast addresses, from which nothing is sent.
-//
-// Only one thread at a time may copy or destroy the copies of one host. Any thread may read them.
+// Different threads may have copies of one host.
 class PackedHost {
  public:
   PackedHost() = default;

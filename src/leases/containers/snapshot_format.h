@@ -22,7 +22,9 @@
 //   kWitness         a WitnessState; only from cluster version 2 on
 //   kSideShape       the number of a table in State::each_side_table(), and its TableShape
 //   kSideRow         a Position, such a number, and a row of that table; after its shape
-//   kCountedAccount  a Position and a CountedAccount; only in backups of format 6
+//   kLanes           a SavedLanes, before any claim; only once the names have been spread
+//   kLane            a lane's number. The claims and bounds that follow are its own; at first,
+//   home's kCountedAccount  a Position and a CountedAccount; only in backups of format 6
 //
 // The others come in any order. Every index is rebuilt from them.
 #pragma once
@@ -59,7 +61,9 @@ enum class RecordKind : std::uint8_t {
   kWaitsReceipt,
   kDoubt,
   kRivalTimes,
-  kLast = kRivalTimes
+  kLanes,
+  kLane,
+  kLast = kLane
 };
 
 using Position = std::uint32_t;  // Of a row in its table.

@@ -119,25 +119,25 @@ Details changed_members(nopaxos::MemberList old, const nopaxos::MemberList& now)
 }
 
 // Does nothing unless the operation is an operator's, and took effect.
-void note_action(State& state, const Operation& operation, const Result& result) {
+void note_action(State& state, const Lane& lane, const Operation& operation, const Result& result) {
   const auto record = [&](std::string_view kind, ByteView subject, std::string_view key,
                           auto value) {
     Details details;
     details.add(key, value);
-    state.actions.record(kind, subject, details.text(), state.witness.actor());
+    state.actions.record(kind, subject, details.text(), lane.witness.actor());
   };
   if (const auto* request = std::get_if<Administer>(&operation)) {
     if (!std::holds_alternative<Principal>(result)) return;
     Details details;
     const std::string_view kind = add_principal_change(details, *request);
-    state.actions.record(kind, request->principal, details.text(), state.witness.actor());
+    state.actions.record(kind, request->principal, details.text(), lane.witness.actor());
   } else if (const auto* revoke = std::get_if<Revoke>(&operation)) {
     // A lone holder's is a Change that names its Actor, and schedulers make many of those.
     const auto* revoked = std::get_if<Revoked>(&result);
     if (revoked == nullptr || revoked->holders < 2) return;
     record("revoke", revoke->name, "holders", revoked->holders);
   } else if (const auto* preempt = std::get_if<Preempt>(&operation)) {
-    const Name* name = state.claims.names().find(preempt->acquire.name);
+    const Name* name = lane.claims.names().find(preempt->acquire.name);
     const bool ran =
         std::holds_alternative<Queued>(result) || std::holds_alternative<Granted>(result);
     if (!ran || preempt->victim || name == nullptr) return;
@@ -163,12 +163,12 @@ const Asked* as(const Operation& operation) {
 }
 
 // Whether `operation` is about to revoke only holders that are revoked already.
-bool revokes_in_vain(const State& state, const Operation& operation) {
+bool revokes_in_vain(const State& state, const Lane& lane, const Operation& operation) {
   const auto* revoke = as<Revoke>(operation);
   const auto* preempt = as<Preempt>(operation);
   if (revoke == nullptr && preempt == nullptr) return false;
   const Name* name =
-      state.claims.names().find(revoke != nullptr ? revoke->name : preempt->acquire.name);
+      lane.claims.names().find(revoke != nullptr ? revoke->name : preempt->acquire.name);
   return name == nullptr || std::ranges::all_of(name->holders, [&](const Claim* holder) {
            return holder->revoked || holder->expired(state.clock.now);
          });
@@ -183,18 +183,18 @@ PackedHost host_of(const State& state, const Write& write) {
 
 }  // namespace
 
-Result run_witnessed(State& state, PrincipalId principal, const Write& write,
+Result run_witnessed(State& state, Lane& lane, PrincipalId principal, const Write& write,
                      const Operation& operation, absl::FunctionRef<Result()> apply) {
   if (state.config.version < nopaxos::kVersion2) return apply();
-  const Witness::Acting acting(state.witness, principal, host_of(state, write));
-  if (state.config.version >= nopaxos::kVersion3 && revokes_in_vain(state, operation)) {
+  const Witness::Acting acting(lane.witness, principal, host_of(state, write));
+  if (state.config.version >= nopaxos::kVersion3 && revokes_in_vain(state, lane, operation)) {
     return apply();
   }
   Result result = apply();
   if (std::holds_alternative<Revoked>(result) || std::holds_alternative<LineCleared>(result) ||
       std::holds_alternative<Principal>(result) || std::holds_alternative<WaitLeft>(result) ||
       as<Preempt>(operation) != nullptr) {
-    note_action(state, unwrap(operation), result);
+    note_action(state, lane, unwrap(operation), result);
   }
   return result;
 }

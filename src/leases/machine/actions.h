@@ -8,10 +8,11 @@
 
 namespace tidelock::leases {
 
+class Lane;
 struct State;
 
 // `apply` runs `operation`, which is that of `write` or the one that it relays.
-Result run_witnessed(State& state, PrincipalId principal, const Write& write,
+Result run_witnessed(State& state, Lane& lane, PrincipalId principal, const Write& write,
                      const Operation& operation, absl::FunctionRef<Result()> apply);
 // For a configuration that has just replaced `before`.
 void note_reconfiguration(State& state, const nopaxos::ClusterConfig& before);

@@ -1,131 +1,108 @@
 #include "leases/machine/keeper.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/prefetch.h"
-#include "leases/failures.h"
 #include "leases/machine/rights.h"
 
 namespace tidelock::leases {
 namespace {
 
-// A waiter that no notice can reach, as after a failover, learns of its turn from a keep-alive. So
-// it sends two in a turn. But it sends fewer if it is far back in line, or if waiters are many.
-constexpr Millis kShortestPause = 200ms;
-constexpr std::size_t kWaitersPerMillisecond = 10;
-
-void note_kept(SeatGroup& group, Seat seat, LeaseTime until) {
-  add_seat(group.answer.kept, seat);
-  group.answer.sum += group.seats[seat].value;
-  group.needed_until = std::max(group.needed_until, until);
-}
-
 // A seat has no secret. So once a lease has a new one, only the client that showed it last counts.
-bool is_kept_by(const SeatGroup& group, const Claim& lease) {
-  return lease.stage == Stage::kHeld ||
-         (lease.stage == Stage::kAdopted && lease.client == group.client);
+bool is_kept_by(ClientId client, const Claim& lease) {
+  return lease.stage == Stage::kHeld || (lease.stage == Stage::kAdopted && lease.client == client);
 }
 
 }  // namespace
 
-Result Keeper::apply(const nopaxos::Caller& caller, const Policy& policy,
-                     const KeepAlive& request) {
-  if (!clients_.hear_from(caller, request.client, request.acknowledged)) return unknown_client();
-  auto admitted = groups_.admit(principal_of(caller.credential), policy.quota, request);
-  if (auto* answer = std::get_if<Result>(&admitted)) return std::move(*answer);
-  SeatGroup& group = *std::get<SeatGroup*>(admitted);
-  group.beat = request.beat;
-  group.answer.kept.clear();
-  group.answer.called.clear();
-  group.answer.sum = 0;
-  join(group, request.joins);
-  renew(group, policy, request.leases);
-  hear_from(group, caller.credential, policy, request.places);
-  return group.answer;
-}
-
-void Keeper::join(SeatGroup& group, std::span<const KeepAlive::Join> joins) const {
-  std::size_t size = group.seats.size();
-  for (const auto& [seat, handle] : joins) size = std::max<std::size_t>(size, seat + 1);
-  if (size > 0) group.seats.reserve(std::bit_ceil(size));  // The pool's blocks have such sizes.
-  group.seats.resize(size);
-  for (const auto& [seat, handle] : joins) {
-    const Claim* claim = claims_.find(handle.token);
-    group.seats[seat] = claim != nullptr && claim->secret == handle.secret && !claim->in_gang()
-                            ? handle.token
-                            : Token{};
-    if (group.seats[seat] != Token{} && claim->stage == Stage::kAdopted &&
-        claim->client != group.client) {
-      claims_.rewrite(*claim, [&](ClaimState& lease) { lease.client = group.client; });
-    }
+[[gnu::noinline]] ByteView Keeper::visit(const Keeping& who, std::span<const SeatVisit> visits) {
+  using enum SeatReport::Outcome;
+  const bool checks_names = !who.policy->allows_all(Right::kHold);
+  fetch(visits, checks_names);
+  report_.needed_until = {};
+  report_.pause = {};
+  const auto claim_of = [&](std::size_t i) {
+    const Claim* guess = found_[i].guess;
+    return guess == nullptr || guess->token == visits[i].token ? guess
+                                                               : claims_.find(visits[i].token);
+  };
+  for (std::size_t i = 0; i < visits.size(); ++i) {
+    const bool has_failed = visits[i].joins && !join(who, visits[i], claim_of(i));
+    report_.outcomes[i] = has_failed ? kJoinFailed : kPassedOver;
   }
+  bool has_places = false;
+  for (std::size_t i = 0; i < visits.size(); ++i) {
+    has_places = has_places || visits[i].hears;
+    if (!visits[i].renews || report_.outcomes[i] == kJoinFailed) continue;
+    if (renew(who, claim_of(i), checks_names)) report_.outcomes[i] = kKept;
+  }
+  if (has_places) hear_from(who, visits);
+  return report_.view(visits.size());
 }
 
-// As in Lookahead, each link of the chain is fetched for all the seats before the next link.
-std::span<const Keeper::Named> Keeper::fetch(const SeatGroup& group, ByteView mask,
-                                             bool with_names) {
+// As in ClaimLookahead, each link of the chain is fetched for all the seats before the next link.
+void Keeper::fetch(std::span<const SeatVisit> visits, bool checks_names) {
   PrefetchBurst burst;
-  std::size_t count = 0;
-  for_each_seat(mask, [&](Seat seat) {
-    if (seat >= group.seats.size()) return;
-    named_[count++] = {seat, claims_.by_token().prefetch(group.seats[seat], burst)};
-  });
+  for (std::size_t i = 0; i < visits.size(); ++i)
+    found_[i].hash = claims_.by_token().prefetch(visits[i].token, burst);
   burst.issue();
-  const std::span named(named_.data(), count);
-  for (Named& each : named) {
-    each.guess = claims_.by_token().guess_by_hash(each.hash);
-    with_names ? burst.add_row(each.guess) : burst.add_line(each.guess);
+  const auto needs_name = [&](std::size_t i) { return checks_names || visits[i].hears; };
+  for (std::size_t i = 0; i < visits.size(); ++i) {
+    const Claim* guess = found_[i].guess = claims_.by_token().guess_by_hash(found_[i].hash);
+    needs_name(i) ? burst.add_row(guess) : burst.add_line(guess);
   }
   burst.issue();
-  if (!with_names) return named;
-  for (const Named& each : named) {
-    if (each.guess != nullptr) prefetch_aligned_row(each.guess->name);
-  }
-  return named;
-}
-
-void Keeper::renew(SeatGroup& group, const Policy& policy, ByteView mask) {
-  const bool checks_names = !policy.allows_all(Right::kHold);
-  for (const auto& [seat, hash, guess] : fetch(group, mask, checks_names)) {
-    const Token token = group.seats[seat];
-    const Claim* lease = guess == nullptr || guess->token == token ? guess : claims_.find(token);
-    if (lease == nullptr || !is_kept_by(group, *lease) || lease->revoked) continue;
-    if (lease->expired(now_)) continue;
-    if (checks_names && claims_.denied_name(*lease, policy)) continue;
-    claims_.extend(*lease, now_ + lease->ttl);
-    note_kept(group, seat, lease->deadline);
-    ++renewed_;
+  for (std::size_t i = 0; i < visits.size(); ++i) {
+    if (needs_name(i) && found_[i].guess != nullptr) prefetch_aligned_row(found_[i].guess->name);
   }
 }
 
-void Keeper::hear_from(SeatGroup& group, nopaxos::Credential key, const Policy& policy,
-                       ByteView mask) {
-  const std::span named = fetch(group, mask, /*with_names=*/true);
+bool Keeper::join(const Keeping& who, const SeatVisit& visit, const Claim* claim) const {
+  if (claim == nullptr || claim->secret != visit.secret || claim->in_gang()) return false;
+  if (claim->stage == Stage::kAdopted && claim->client != who.client) {
+    claims_.rewrite(*claim, [&](ClaimState& lease) { lease.client = who.client; });
+  }
+  return true;
+}
+
+bool Keeper::renew(const Keeping& who, const Claim* lease, bool checks_names) {
+  if (lease == nullptr || !is_kept_by(who.client, *lease) || lease->revoked) return false;
+  if (lease->expired(now_)) return false;
+  if (checks_names && claims_.denied_name(*lease, *who.policy)) return false;
+  claims_.extend(*lease, now_ + lease->ttl);
+  report_.needed_until = std::max(report_.needed_until, lease->deadline);
+  ++renewed_;
+  return true;
+}
+
+void Keeper::hear_from(const Keeping& who, std::span<const SeatVisit> visits) {
+  using enum SeatReport::Outcome;
   const auto each_line = [&](auto use) {
-    for (const Named& each : named) {
-      if (each.guess != nullptr && each.guess->name->line) use(*each.guess->name->line);
+    for (std::size_t i = 0; i < visits.size(); ++i) {
+      const Claim* guess = found_[i].guess;
+      if (visits[i].hears && guess != nullptr && guess->name->line) use(*guess->name->line);
     }
   };
   each_line([](const Line& line) { prefetch_row(&line); });
   each_line([](const Line& line) { line.prefetch(); });
 
   lines_.begin_request();
-  Millis pause(claims_.waiters() / kWaitersPerMillisecond);
-  for (const Named& each : named) {
+  const bool counts_line =  // That is slow.
+      who.names_one_place && pause_among(claims_.waiters()) < kLongestWaitersPause;
+  for (std::size_t i = 0; i < visits.size(); ++i) {
+    if (!visits[i].hears || report_.outcomes[i] == kJoinFailed) continue;
     // Not the guess, since hearing from one place can remove other claims.
-    const Claim* place = claims_.by_token().find(group.seats[each.seat], each.hash);
+    const Claim* place = claims_.by_token().find(visits[i].token, found_[i].hash);
     if (place == nullptr || place->granted() || place->expired(now_)) continue;
-    if (!policy.allows(right_to_keep(*place, claims_), place->name->text)) continue;
-    if (place->reserved()) claims_.reservations().note_key(place->token, key);
-    if (lines_.keep(*place)) add_seat(group.answer.called, each.seat);
-    if (named.size() == 1 && pause < kLongestWaitersPause) {  // Counting a line is slow.
-      pause = std::max(pause, place->name->line->ahead_of(place->token, now_, place->reserved()) *
-                                  kTimePerWaiter);
+    if (!who.policy->allows(right_to_keep(*place, claims_), place->name->text)) continue;
+    if (place->reserved()) claims_.reservations().note_key(place->token, who.key);
+    report_.outcomes[i] = lines_.keep(*place) ? kCalled : kKept;
+    if (counts_line) {
+      report_.pause =
+          place->name->line->ahead_of(place->token, now_, place->reserved()) * kTimePerWaiter;
     }
-    note_kept(group, each.seat, place->end());
+    report_.needed_until = std::max(report_.needed_until, place->end());
   }
-  group.answer.pause = std::clamp(pause, kShortestPause, kLongestWaitersPause);
 }
 
 }  // namespace tidelock::leases

@@ -40,7 +40,7 @@ class NameScan {
   void run() {
     const ByteView after = range_.after;
     const ByteView first = lists_ ? after : after.substr(0, after.find('\0'));
-    state_.claims.names().scan(std::max<ByteView>(range_.prefix, first), [&](const Name& name) {
+    state_.tables.scan(std::max<ByteView>(range_.prefix, first), [&](const Name& name) {
       const ByteView text = name.text;
       if (!text.starts_with(range_.prefix) || is_beyond(text)) return false;
       if (const Claim* holder = name.holders.front()) prefetch_row(holder);
@@ -188,6 +188,7 @@ ByteView encode_answer(const ReadRange& range, const State& state, Bytes& out) {
 }
 
 void LeaseMachine::fetch(const nopaxos::Fetch& fetch, std::vector<Bytes>& pieces) {
+  settle();
   State& state = *state_;
   const std::optional query = wire::decode<Query>(fetch.pull.query);
   const Account* account = state.principals.authenticate(fetch.caller.credential);

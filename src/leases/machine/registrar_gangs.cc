@@ -94,17 +94,12 @@ Result Registrar::begin_again(const Applicant& who, const Gang& gang, Millis wai
   return advance_gang(gang);
 }
 
-// A gang that may wait counts in full from its first request to its grant, and no other counts.
 std::optional<Failed> Registrar::lack_of_places(const Applicant& who, std::size_t places,
                                                 bool is_gang) const {
   if (version_ < nopaxos::kVersion3) return lack_of_places_in_version_2(who, places, is_gang);
-  const Usage& all = claims_.waiters_by_owner();
-  const Usage& members = claims_.members_in_line();
-  if (all.total() - members.total() + gangs_.waiters().total() + places > limits_.max_waiters)
-    return full("waiters", limits_.max_waiters);
-  const PrincipalId owner = who.principal();
-  if (all.of(owner) - members.of(owner) + gangs_.waiters().of(owner) + places > who.quota.waiters)
-    return over_quota("waiters", who.quota.waiters);
+  const Holdings held = holdings_of(who);
+  if (held.all_waiters + places > limits_.max_waiters) return full("waiters", limits_.max_waiters);
+  if (held.waiters + places > who.quota.waiters) return over_quota("waiters", who.quota.waiters);
   return std::nullopt;
 }
 

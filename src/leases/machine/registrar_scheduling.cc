@@ -53,9 +53,10 @@ Result Registrar::uncordon(const Uncordon& request) {
 }
 
 // A token never becomes current again, so a place that depends on it could only delay others.
-std::optional<Failed> Registrar::refuse_unless(const Condition& condition,
+std::optional<Failed> Registrar::refuse_unless(const Applicant& who, const Condition& condition,
                                                const Operation& operation) {
-  if (read(Validate{condition.name, condition.token}, claims_, now_).current) return std::nullopt;
+  if (read(Validate{condition.name, condition.token}, *who.conditions_lane, now_).current)
+    return std::nullopt;
   if (const auto* confirm = std::get_if<Confirm>(&operation)) {
     const Claim* place = find_live(confirm->place);
     if (place != nullptr && !place->granted()) release({confirm->place});

@@ -10,8 +10,6 @@
 
 namespace tidelock::leases {
 
-inline constexpr Duration kVersion1ExpiryBeat = 50us;
-
 // Called at the first configuration in the log, which ends version 1.
 inline void note_limits_of_version_1(State& state) {
   PastLimits& past = state.past_limits;

@@ -10,7 +10,6 @@
 namespace tidelock::leases {
 namespace {
 
-constexpr Duration kScrubStep = 5ms;
 constexpr std::size_t kRowsPerScrubStep = 128;  // 25,600 a second: ten million leases in 400 s.
 constexpr std::size_t kScrubStepsPerPeriod = 200;
 constexpr std::size_t kMostScrubSteps = 20;  // For one batch: those of the longest tick_interval.
@@ -29,11 +28,15 @@ RowRange rows_of_scrub_step(std::size_t step, std::size_t table_size) {
   sum_ = XXH3_64bits_withSeed(result.data(), result.size(), sum_);
 }
 
-void Scrubber::advance(State& state, LeaseTime before) {
-  const std::size_t from = before.time_since_epoch() / kScrubStep;
-  const std::size_t to = state.clock.now.time_since_epoch() / kScrubStep;
+void Scrubber::advance(State& state, const Stride& stride) {
+  const std::size_t from = stride.from.time_since_epoch() / kScrubStep;
+  const std::size_t to = stride.to.time_since_epoch() / kScrubStep;
   for (std::size_t step = to - std::min(to - from, kMostScrubSteps); step < to; ++step) {
     sum_ += fingerprint_of(state, [&](std::size_t size) { return rows_of_scrub_step(step, size); });
+    if (!state.tables.is_spread()) continue;
+    sum_ += fingerprint_of(state.tables[1 + step % kSideLanes], [&](std::size_t size) {
+      return rows_of_scrub_step(step / kSideLanes, size);
+    });
   }
   if (from / kScrubStepsPerPeriod == to / kScrubStepsPerPeriod) return;
   if (std::exchange(saw_whole_period_, true)) finished_ = sum_;

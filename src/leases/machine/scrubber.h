@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "leases/lease_clock.h"
+#include "leases/machine/pacing.h"
 
 namespace tidelock::leases {
 
@@ -17,11 +17,14 @@ struct State;
 class Scrubber {
  public:
   void note_result(ByteView result);
-  // After each batch. `before` is the lease time before that batch.
-  void advance(State& state, LeaseTime before);
+  // After each batch that is_due(), once the lanes have done all of it.
+  [[nodiscard]] static bool is_due(const Stride& stride) { return stride.beats(kScrubStep) > 0; }
+  void advance(State& state, const Stride& stride);
   [[nodiscard]] std::optional<std::uint64_t> take() { return std::exchange(finished_, {}); }
 
  private:
+  static constexpr Duration kScrubStep = 5ms;
+
   std::uint64_t sum_ = 0;
   bool saw_whole_period_ = false;  // Not so in the period in which a snapshot was restored.
   std::optional<std::uint64_t> finished_;

@@ -10,6 +10,8 @@
 namespace tidelock::leases {
 namespace {
 
+using leases::save;
+
 // More than a client with every result in flight, each as long as can be.
 constexpr std::size_t kMaxRecord = 2 * kWideWindow * nopaxos::kMaxOutputBody;
 
@@ -18,6 +20,44 @@ constexpr std::size_t kRowsAtOnce = 32;
 constexpr std::size_t kPiece = 16 << 10;
 constexpr std::size_t kMostDigested = 15 << 20;  // At once. Each time starts threads.
 constexpr std::size_t kDigestedPerClaim = 32;    // About a third of its record.
+
+std::uint32_t highest(std::uint32_t now, std::uint32_t past) {
+  return std::min(std::max(now, past), kHighestCountLimit);
+}
+
+struct SavedLanes {
+  struct Side {
+    TableShape claims;
+    Tally tally;
+  };
+  Token spread_after;
+  std::uint64_t spare_tokens = 0;  // In two's complement.
+  Revision homes_newest;           // See ChangeLog::newest().
+  std::array<Side, kSideLanes> sides{};
+};
+
+SavedLanes lanes_of(State& state) {
+  SavedLanes saved{state.tables.spread_after(),
+                   static_cast<std::uint64_t>(state.lanes.spare_tokens()),
+                   state.lanes.home().changes.newest()};
+  for (LaneNumber side = 1; side < kLanes; ++side) {
+    Lane& lane = state.lanes[side];
+    saved.sides[side - 1] = {lane.claims.rows().shape(), lane.witness.state().tally};
+  }
+  return saved;
+}
+
+// So that a reader knows whose these claims and bounds are, and whose the next ones.
+Bytes of_lane(LaneNumber number, ByteView records) {
+  Bytes marked;
+  marked.reserve(records.size() + 4);
+  wire::put(marked, RecordKind::kLane);
+  wire::put(marked, number);
+  marked.append(records);
+  wire::put(marked, RecordKind::kLane);
+  wire::put(marked, kHomeLane);
+  return marked;
+}
 
 void each_side_rows(State& state, const auto& use) {
   state.each_side_table([&](auto& side) {
@@ -49,6 +89,10 @@ void save(Bytes& out, State& state) {
   if (!state.principals.rival_times().empty()) {
     wire::put(out, RecordKind::kRivalTimes);
     wire::put(out, state.principals.rival_times());
+  }
+  if (state.tables.is_spread()) {
+    wire::put(out, RecordKind::kLanes);
+    wire::put(out, lanes_of(state));
   }
   if (state.receipts.rows().shape().end > 0) {
     wire::put(out, RecordKind::kReceiptShapes);
@@ -85,27 +129,43 @@ void save(Bytes& out, const History& history, Revision revision) {
   out.append(history.encoded(revision));
 }
 
-void save(Bytes& out, std::size_t run, LeaseTime bound) {
-  wire::put(out, RecordKind::kBound);
-  wire::put(out, run);
-  wire::put(out, bound);
-}
+// The sum of the hashes of the records that it is given.
+class Fingerprint {
+ public:
+  explicit Fingerprint(ChooseRows choose) : choose_(choose) {}
 
-std::size_t runs_of(TableShape claims) {
-  return (claims.end + ExpiryIndex::kRun - 1) / ExpiryIndex::kRun;
-}
+  void include(auto&&... parts) {
+    record_.clear();
+    save(record_, parts...);
+    sum_ += XXH3_64bits(record_.data(), record_.size());
+  }
+  void each_chosen(std::size_t size, auto visit) const {
+    const auto [first, end] = choose_(size);
+    for (std::size_t index = first; index < std::min(end, size); ++index) visit(index);
+  }
+  void include_rows(auto& table) {
+    const auto [first, end] = choose_(table.shape().end);
+    table.prefetch_for_saving(first, end);
+    each_chosen(table.shape().end, [&](Position position) {
+      if (const auto* row = table.at(position)) include(position, *row);
+    });
+  }
+  [[nodiscard]] std::uint64_t sum() const { return sum_; }
+
+ private:
+  ChooseRows choose_;
+  Bytes record_;
+  std::uint64_t sum_ = 0;
+};
 
 }  // namespace
 
 SnapshotWriter::SnapshotWriter(State& state)
-    : state_(state),
-      history_(state.history),
-      history_saved_(history_.forgotten()),
-      bounds_(state.claims.expiries().run_bounds().copy()),
-      runs_(runs_of(state.claims.rows().shape())),
-      encoder_(state.claims.size() >= kRowsPerBlock) {
+    : state_(state), history_(state.history), history_saved_(history_.forgotten()) {
   save(saved_, state_);
-  state_.claims.rows().begin_snapshot(saved_);
+  for (LaneNumber side = 1; side < state.tables.count(); ++side)
+    sides_.emplace_back(side, state.tables[side]);
+  if (!sides_.empty()) set_aside(std::exchange(saved_, {}));  // Nothing may pass the header.
   state_.clients.rows().begin_snapshot(saved_);
   state_.principals.rows().begin_snapshot(saved_);
   state_.receipts.rows().begin_snapshot(saved_);
@@ -115,7 +175,6 @@ SnapshotWriter::SnapshotWriter(State& state)
 }
 
 SnapshotWriter::~SnapshotWriter() {
-  state_.claims.rows().end_snapshot();
   state_.clients.rows().end_snapshot();
   state_.principals.rows().end_snapshot();
   state_.receipts.rows().end_snapshot();
@@ -130,6 +189,17 @@ void SnapshotWriter::set_aside() {
   saved_.clear();
 }
 
+void SnapshotWriter::set_aside_side_lanes() {
+  for (SideLane& lane : sides_) {
+    if (lane.saved.size() >= kPiece * 3 / 4) set_aside(lane);
+  }
+}
+
+void SnapshotWriter::set_aside(SideLane& lane) {
+  set_aside(of_lane(lane.number, lane.saved));
+  lane.saved.clear();
+}
+
 void SnapshotWriter::set_aside(ByteView records) {
   for (std::size_t at = 0; at < records.size(); at += kPiece) {
     waiting_.emplace_back(records.substr(at, kPiece));
@@ -142,32 +212,48 @@ bool SnapshotWriter::write(Bytes& out) {
     waiting_.pop_front();
     return false;
   }
-  const auto hand_over = [&] {
+  const auto give_saved = [&] {
     out.append(saved_);
     saved_.clear();
   };
   // The header comes first. Later, the scans need room to go on.
-  if (!std::exchange(has_begun_, true) || has_all_claims_) hand_over();
+  if (!std::exchange(has_begun_, true) || has_all_claims_) give_saved();
   if (!has_all_claims_ && !continue_claims(out)) return false;
+  if (!sides_.empty()) {
+    if (continue_side_lane(sides_.front(), out)) sides_.pop_front();
+    return false;
+  }
   const bool done =
       state_.clients.rows().continue_snapshot() && state_.principals.rows().continue_snapshot() &&
-      continue_history() && continue_bounds() && state_.receipts.rows().continue_snapshot() &&
+      continue_history() && home_.continue_bounds(kPiece) &&
+      state_.receipts.rows().continue_snapshot() &&
       state_.receipts.forgotten().continue_snapshot() && state_.groups.rows().continue_snapshot() &&
       state_.each_side_table([](auto& side) { return side.rows().continue_snapshot(); });
-  hand_over();
+  give_saved();
   return done;
 }
 
 bool SnapshotWriter::continue_claims(Bytes& out) {
   Bytes rows;
-  has_all_claims_ = state_.claims.rows().continue_snapshot(encoder_, rows);
-  if (rows.size() > 2 * kPiece) {
-    set_aside(rows);
-    return false;
-  }
+  has_all_claims_ = home_.continue_rows(rows);
+  hand_over(std::move(rows), out);
+  return has_all_claims_ && waiting_.empty();
+}
+
+bool SnapshotWriter::continue_side_lane(SideLane& lane, Bytes& out) {
+  Bytes rows;
+  const bool has_all_rows = lane.saver.continue_rows(rows);
+  if (!rows.empty()) hand_over(of_lane(lane.number, rows), out);
+  if (!has_all_rows) return false;
+  const bool is_done = lane.saver.continue_bounds(kPiece);
+  set_aside(lane);
+  return is_done;
+}
+
+void SnapshotWriter::hand_over(Bytes rows, Bytes& out) {
+  if (rows.size() > 2 * kPiece) return set_aside(rows);
   if (out.empty()) out.swap(rows);  // So this thread never reads them.
   out.append(rows);
-  return has_all_claims_;
 }
 
 bool SnapshotWriter::continue_history() {
@@ -177,17 +263,15 @@ bool SnapshotWriter::continue_history() {
   return history_saved_ == history_.newest();
 }
 
-bool SnapshotWriter::continue_bounds() {
-  for (; bounds_saved_ < runs_ && saved_.size() < kPiece; ++bounds_saved_) {
-    save(saved_, bounds_saved_, bounds_[bounds_saved_].time);
-  }
-  return bounds_saved_ == runs_;
+std::size_t SnapshotReader::claims() const {
+  std::size_t rows = 0;
+  for (const ReadLane& lane : lanes_) rows += lane.shape.rows;
+  return rows;
 }
 
 bool SnapshotReader::read(ByteView piece) {
-  const bool is_large = claims_ && header_ && header_->claims.rows >= kRowsPerBlock;
-  const std::size_t enough =
-      is_large ? std::min(kMostDigested, kDigestedPerClaim * header_->claims.rows) : 0;
+  const bool is_large = !skims_ && claims() >= kRowsPerBlock;
+  const std::size_t enough = is_large ? std::min(kMostDigested, kDigestedPerClaim * claims()) : 0;
   unread_.reserve(enough + piece.size());
   unread_.append(piece);
   if (unread_.size() >= enough) digest();
@@ -199,13 +283,23 @@ void SnapshotReader::digest() {
   if (malformed_) return;
   std::size_t whole = 0;
   const auto read_on = [&] { whole = read_records(unread_); };
-  if (!claims_) {
+  if (skims_ || lanes_.empty()) {
     read_on();
-  } else if (!claims_->load(read_on)) {
+  } else if (!load_claims(read_on)) {
     malformed_ = true;
   }
   noted_.swap(unread_);  // With a claim in it, the string is on the heap, so no byte moves.
   unread_.assign(noted_, whole);
+}
+
+// Most of the noted claims are of one lane.
+bool SnapshotReader::load_claims(absl::FunctionRef<void()> meanwhile) {
+  const auto noted = [](const ReadLane& lane) { return lane.loader->noted(); };
+  ClaimLoader& largest = *std::ranges::max_element(lanes_, {}, noted)->loader;
+  const auto load_other = [&](const ReadLane& lane) {
+    return lane.loader.get() == &largest || lane.loader->load([] {});
+  };
+  return std::ranges::all_of(lanes_, load_other) && largest.load(meanwhile);
 }
 
 // A record that is cut short looks like a malformed one, until too much has come for that.
@@ -227,20 +321,24 @@ std::size_t SnapshotReader::read_records(ByteView bytes) {
 
 bool SnapshotReader::finish() {
   digest();
+  const auto has_bounds = [](const ReadLane& lane) {
+    return lane.bounds_read == runs_of(lane.shape);
+  };
   if (malformed_ || !unread_.empty() || !header_ || state_.history.newest() != header_->newest ||
-      bounds_read_ != runs_of(header_->claims) || !state_.principals.rows().finish_restore()) {
+      !std::ranges::all_of(lanes_, has_bounds) || !state_.principals.rows().finish_restore()) {
     return false;
   }
   if (skims_) {
     const Skimmed& seen = state_.skimmed;
     std::ranges::sort(skimmed_tokens_);
     return std::ranges::adjacent_find(skimmed_tokens_) == skimmed_tokens_.end() &&
-           seen.leases + seen.waiters == header_->claims.rows &&
-           seen.clients == header_->clients.rows;
+           seen.leases + seen.waiters == claims() && seen.clients == header_->clients.rows;
   }
-  return claims_->load([] {}) && claims_->finish() && state_.clients.finish_restore() &&
-         state_.receipts.rows().finish_restore() && state_.receipts.forgotten().finish_restore() &&
-         state_.groups.finish_restore() &&
+  const auto finish_lane = [](const ReadLane& lane) { return lane.loader->finish(); };
+  state_.lanes.each([&](Lane& lane) { lane.now = state_.clock.now; });
+  return load_claims([] {}) && std::ranges::all_of(lanes_, finish_lane) &&
+         state_.clients.finish_restore() && state_.receipts.rows().finish_restore() &&
+         state_.receipts.forgotten().finish_restore() && state_.groups.finish_restore() &&
          state_.each_side_table([](auto& side) { return side.rows().finish_restore(); });
 }
 
@@ -251,6 +349,13 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   wire::get(in, kind);
   if (kind == RecordKind::kHeader) return !header_ && read_header(in);
   if (!header_) return false;
+  if (kind == RecordKind::kLanes) return read_lanes(in);
+  if (kind == RecordKind::kLane) {
+    LaneNumber number = 0;
+    wire::get(in, number);
+    if (in.ok() && number < lanes_.size()) lane_ = number;
+    return number < lanes_.size();
+  }
   if (kind == RecordKind::kChange) return read_history<ChangeView>(in);
   if (kind == RecordKind::kChangeRecord) return read_history<ChangeRecord>(in);
   if (kind == RecordKind::kHistoryMarks) return read_history<std::vector<History::TimeMark>>(in);
@@ -294,19 +399,42 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
   state_.history.start_after(header.forgotten);
   state_.clients.restore_last_id(header.last_client);
   state_.principals.begin_restore(header.last_principal);
-  const auto highest = [](std::uint32_t now, std::uint32_t past) {
-    return std::min(std::max(now, past), kHighestCountLimit);
-  };
-  const std::uint32_t leases = highest(state_.limits.max_leases, state_.past_limits.max_leases);
   const std::uint32_t clients = highest(state_.limits.max_clients, state_.past_limits.max_clients);
-  if (!state_.claims.rows().begin_restore(header.claims, leases)) return false;
-  if (!skims_) claims_ = std::make_unique<ClaimLoader>(state_.claims, hosts_, header.revision);
+  if (!begin_lane(kHomeLane, header.claims)) return false;
   return state_.clients.rows().begin_restore(header.clients,
                                              clients + kOperatorsReserve + kMaxGuests) &&
          state_.principals.rows().begin_restore(header.principals, kMaxPrincipals) &&
          std::max(header.now, header.grants_from) < LeaseTime(Duration(kImplausible)) &&
          header.newest < Revision{kImplausible} && header.revision < Token{kImplausible} &&
          header.last_client < ClientId{kImplausible};
+}
+
+bool SnapshotReader::begin_lane(LaneNumber number, TableShape shape) {
+  ClaimTable& table = state_.tables[number];
+  const std::uint32_t most = highest(state_.limits.max_leases, state_.past_limits.max_leases);
+  if (!table.rows().begin_restore(shape, most)) return false;
+  lanes_.push_back(
+      {shape,
+       skims_ ? nullptr : std::make_unique<ClaimLoader>(table, number, hosts_, header_->revision)});
+  return true;
+}
+
+bool SnapshotReader::read_lanes(wire::Cursor& in) {
+  SavedLanes saved;
+  wire::get(in, saved);
+  const auto spare = static_cast<std::int64_t>(saved.spare_tokens);
+  if (!in.ok() || state_.tables.is_spread() || state_.config.version < nopaxos::kVersion4 ||
+      saved.spread_after > header_->revision || saved.homes_newest > header_->newest ||
+      spare <= -kImplausible || spare >= kImplausible) {
+    return false;
+  }
+  state_.lanes.spread(saved.spread_after, saved.homes_newest);
+  state_.lanes.spare_tokens() = spare;
+  for (LaneNumber side = 1; side < kLanes; ++side) {
+    state_.lanes[side].witness.state().tally = saved.sides[side - 1].tally;
+    if (!begin_lane(side, saved.sides[side - 1].claims)) return false;
+  }
+  return true;
 }
 
 template <class Part>
@@ -375,8 +503,9 @@ bool SnapshotReader::read_receipt_row(Position position, wire::Cursor& in) {
 bool SnapshotReader::read_bound(Position run, wire::Cursor& in) {
   LeaseTime bound;
   wire::get(in, bound);
-  if (!in.ok() || run != bounds_read_ || ++bounds_read_ > runs_of(header_->claims)) return false;
-  if (!skims_) state_.claims.expiries().note(run * ExpiryIndex::kRun, bound);
+  ReadLane& lane = lanes_[lane_];
+  if (!in.ok() || run != lane.bounds_read || ++lane.bounds_read > runs_of(lane.shape)) return false;
+  if (!skims_) state_.tables[lane_].expiries().note(run * ExpiryIndex::kRun, bound);
   return true;
 }
 
@@ -416,7 +545,7 @@ bool SnapshotReader::read_side_row(Position position, wire::Cursor& in) {
 }
 
 bool SnapshotReader::read_claim(RecordKind kind, Position position, wire::Cursor& in) {
-  if (!skims_) return claims_->note(kind, position, in);
+  if (!skims_) return lanes_[lane_].loader->note(kind, position, in);
   SavedClaim saved;
   if (!saved.read(kind, in, header_->revision)) return false;
   skimmed_tokens_.push_back(saved.state.token);
@@ -466,44 +595,37 @@ bool SnapshotReader::read_account(RecordKind kind, Position position, wire::Curs
          state_.principals.restore(position, std::move(account));
 }
 
-std::uint64_t fingerprint_of(State& state, absl::FunctionRef<RowRange(std::size_t)> choose) {
-  std::uint64_t sum = 0;
-  Bytes record;
-  const auto include = [&](auto&&... parts) {
-    record.clear();
-    save(record, parts...);
-    sum += XXH3_64bits(record.data(), record.size());
-  };
-  const auto each_chosen = [&](std::size_t size, auto visit) {
-    const auto [first, end] = choose(size);
-    for (std::size_t index = first; index < std::min(end, size); ++index) visit(index);
-  };
-  const auto include_rows = [&](auto& table) {
-    const auto [first, end] = choose(table.shape().end);
-    table.prefetch_for_saving(first, end);
-    each_chosen(table.shape().end, [&](Position position) {
-      if (const auto* row = table.at(position)) include(position, *row);
-    });
-  };
-  include(state);
-  include_rows(state.claims.rows());
-  include_rows(state.clients.rows());
-  include_rows(state.principals.rows());
-  include_rows(state.receipts.rows());
-  include_rows(state.receipts.forgotten());
-  include_rows(state.groups.rows());
-  each_side_rows(state, include_rows);
-  const History& history = state.history;
-  each_chosen(lead(history.newest(), history.forgotten()),
-              [&](std::size_t age) { include(history, Revision{history.newest().value - age}); });
-  each_chosen(runs_of(state.claims.rows().shape()), [&](std::size_t run) {
-    include(run, state.claims.expiries().run_bounds()[run].time);
+std::uint64_t fingerprint_of(ClaimTable& lane, ChooseRows choose) {
+  Fingerprint print(choose);
+  print.include_rows(lane.rows());
+  print.each_chosen(runs_of(lane.rows().shape()), [&](std::size_t run) {
+    print.include(run, lane.expiries().run_bounds()[run].time);
   });
-  return sum;
+  return print.sum();
+}
+
+std::uint64_t fingerprint_of(State& state, ChooseRows choose) {
+  Fingerprint print(choose);
+  print.include(state);
+  print.include_rows(state.clients.rows());
+  print.include_rows(state.principals.rows());
+  print.include_rows(state.receipts.rows());
+  print.include_rows(state.receipts.forgotten());
+  print.include_rows(state.groups.rows());
+  each_side_rows(state, [&](auto& rows) { print.include_rows(rows); });
+  const History& history = state.history;
+  print.each_chosen(lead(history.newest(), history.forgotten()), [&](std::size_t age) {
+    print.include(history, Revision{history.newest().value - age});
+  });
+  return print.sum() + fingerprint_of(state.claims, choose);
 }
 
 std::uint64_t fingerprint_of(State& state) {
-  return fingerprint_of(state, [](std::size_t size) { return RowRange{0, size}; });
+  const auto all = [](std::size_t size) { return RowRange{0, size}; };
+  std::uint64_t sum = fingerprint_of(state, all);
+  for (LaneNumber side = 1; side < state.tables.count(); ++side)
+    sum += fingerprint_of(state.tables[side], all);
+  return sum;
 }
 
 }  // namespace tidelock::leases

@@ -13,11 +13,13 @@
 #include "leases/containers/snapshot_format.h"
 #include "leases/machine/state.h"
 #include "leases/tables/claim_loader.h"
+#include "leases/tables/claim_saver.h"
 #include "wire/cursor.h"
 
 namespace tidelock::leases {
 
 // Saves the state as it was at construction. The state may go on changing, and must outlive this.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): it keeps threads apart.
 class SnapshotWriter {
  public:
   explicit SnapshotWriter(State& state);
@@ -27,28 +29,38 @@ class SnapshotWriter {
 
   // Must follow each batch, so that what its changes have saved is kept in small pieces.
   void set_aside();
+  // The same for the side lanes. For this and the next, they must be at rest.
+  void set_aside_side_lanes();
   // Appends the next piece. Returns true after the last.
   bool write(Bytes& out);
 
  private:
+  struct alignas(kCacheLine) SideLane {
+    SideLane(LaneNumber number, ClaimTable& table) : number(number), saver(table, saved) {}
+
+    LaneNumber number;
+    Bytes saved;  // By the lane's own thread.
+    ClaimSaver saver;
+  };
+
   void set_aside(ByteView records);
+  void set_aside(SideLane& lane);
   bool continue_claims(Bytes& out);
+  bool continue_side_lane(SideLane& lane, Bytes& out);
+  void hand_over(Bytes rows, Bytes& out);
   bool continue_history();
-  bool continue_bounds();
 
   State& state_;
   const History history_;
   Revision history_saved_;
-  ExpiryIndex::Bounds bounds_;  // A 256th of the size of the claims, so simply copied.
-  const std::size_t runs_;
-  std::size_t bounds_saved_ = 0;
   // What is yet to be handed over. Changes can outrun the disk, but save each row at most once.
   // The pool's pages are warm, so a pile of those causes no page faults.
   std::deque<InlineBytes<16>> waiting_;
   Bytes saved_;  // After those.
   bool has_begun_ = false;
   bool has_all_claims_ = false;
-  BackgroundEncoder encoder_;  // For the claims, which are most of a large state.
+  ClaimSaver home_{state_.claims, saved_};
+  std::deque<SideLane> sides_;  // Those that are not yet saved.
 };
 
 // Fills an empty state.
@@ -70,12 +82,22 @@ class SnapshotReader {
     Client client;
   };
 
+  struct ReadLane {
+    TableShape shape;
+    std::unique_ptr<ClaimLoader> loader;  // Unless it skims.
+    std::size_t bounds_read = 0;
+  };
+
+  [[nodiscard]] std::size_t claims() const;
   void digest();
   [[nodiscard]] std::size_t read_records(ByteView bytes);  // Returns the size of the whole ones.
   bool add_clients();
   bool read_record(wire::Cursor& in);
   bool read_config(wire::Cursor& in);
   bool read_header(wire::Cursor& in);
+  bool read_lanes(wire::Cursor& in);
+  bool begin_lane(LaneNumber number, TableShape shape);
+  bool load_claims(absl::FunctionRef<void()> meanwhile);
   template <class Part>
   bool read_history(wire::Cursor& in);
   bool read_ended_ttl(wire::Cursor& in);
@@ -100,22 +122,24 @@ class SnapshotReader {
   Bytes unread_;  // From the start of a record on.
   Bytes noted_;   // The bytes before those, which have the claims that are yet to be loaded.
   HostPacker hosts_;
-  std::unique_ptr<ClaimLoader> claims_;  // From the header on, unless it skims.
+  std::deque<ReadLane> lanes_;   // From the header on.
+  LaneNumber lane_ = kHomeLane;  // Whose claims come next.
   std::vector<ReadClient> clients_;
   std::deque<Token> skimmed_tokens_;  // To find two rows with one token, without an index.
-  std::size_t bounds_read_ = 0;
   bool malformed_ = false;
 };
 
 // A hash of the records of a snapshot, whatever their order.
 [[nodiscard]] std::uint64_t fingerprint_of(State& state);
 
-// The same for the header and some rows of each table. `choose` is given the table's size.
+// The same for some rows of each table: first for the header and all but the side lanes, and then
+// for one lane. `choose` is given the table's size.
 struct RowRange {
   std::size_t first = 0;
   std::size_t end = 0;
 };
-[[nodiscard]] std::uint64_t fingerprint_of(State& state,
-                                           absl::FunctionRef<RowRange(std::size_t)> choose);
+using ChooseRows = absl::FunctionRef<RowRange(std::size_t)>;
+[[nodiscard]] std::uint64_t fingerprint_of(State& state, ChooseRows choose);
+[[nodiscard]] std::uint64_t fingerprint_of(ClaimTable& lane, ChooseRows choose);
 
 }  // namespace tidelock::leases

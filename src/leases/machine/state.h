@@ -6,11 +6,9 @@
 #include "leases/lease_clock.h"
 #include "leases/limits.h"
 #include "leases/logged_limits.h"
-#include "leases/machine/keeper.h"
-#include "leases/machine/lines.h"
-#include "leases/machine/registrar.h"
+#include "leases/machine/lanes.h"
 #include "leases/tables/action_log.h"
-#include "leases/tables/claim_table.h"
+#include "leases/tables/claim_tables.h"
 #include "leases/tables/client_table.h"
 #include "leases/tables/group_table.h"
 #include "leases/tables/history.h"
@@ -31,6 +29,7 @@ struct Skimmed {
 };
 
 // The parts of the machine, wired together. Each refers only to those above it.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): it keeps threads apart.
 struct State {
   explicit State(const Limits& limits) : limits(limits) {
     registrar.restore_revision({limits.counts_from});
@@ -38,7 +37,6 @@ struct State {
     registrar.restore_loss({limits.counts_from});
     clients.restore_last_id({limits.counts_from});
     history.start_after({limits.counts_from});
-    history.set_witness(witness);
   }
   State(const State&) = delete;
   State& operator=(const State&) = delete;
@@ -61,7 +59,7 @@ struct State {
 
   // See dismantle.h.
   bool dismantle() {
-    return claims.dismantle() && clients.dismantle() && history.dismantle() &&
+    return tables.dismantle() && clients.dismantle() && history.dismantle() &&
            receipts.dismantle() && groups.dismantle();
   }
 
@@ -71,18 +69,20 @@ struct State {
   Skimmed skimmed;
   LeaseClock clock;
   ClientTable clients{clock.now, limits, past_limits, config.version};
-  ClaimTable claims{config.version, clock.now};
-  GroupTable groups{clients, claims, clock.now.horizon, limits};
-  PrincipalTable principals{clients, claims, clock.now, config.version};
-  ReceiptTable receipts{claims, principals, clock.now, limits, config.version};
-  Witness witness{principals, config.version};
+  // The lanes' threads read these two, which must share no line with what the router writes.
+  alignas(kCacheLine) ClaimTables tables{config.version};
+  alignas(kCacheLine) PrincipalTable principals{clients, tables, clock.now, config.version};
+  alignas(kCacheLine) GroupTable groups{clients, tables, clock.now.horizon, limits};
+  ReceiptTable receipts{tables, principals, clock.now, limits, config.version};
   ActionLog actions{config.version};
   History history{limits.max_changes, config.version};
-  Lines lines{principals,    claims, history, witness, clock.now, limits.confirm_within,
-              config.version};
-  Registrar registrar{principals, witness, claims, history, lines, clock.now, limits};
-  Keeper keeper{clients, groups, claims, lines, clock.now};
-  Lookahead lookahead{clients, groups, claims};
+  Lanes lanes{tables, {config.version, limits, principals, history}};
+  Lookahead lookahead{clients, groups, tables};
+
+  // The home lane's. It has all gangs, reservations and cordons, the date and the newest token.
+  ClaimTable& claims = tables.home();
+  Witness& witness = lanes.home().witness;
+  Registrar& registrar = lanes.home().registrar;
 };
 
 }  // namespace tidelock::leases

@@ -47,6 +47,14 @@ void skip_claim(RecordKind kind, wire::Cursor& in) {
   in.take(in.varint());
 }
 
+bool belongs_in(LaneNumber lane, const SavedClaim& saved) {
+  const ClaimState& claim = saved.state;
+  return lane == kHomeLane ||
+         (ClaimTables::side_of(claim.token) == lane && ClaimTables::side_of(saved.name) == lane &&
+          !claim.in_gang() && !saved.from.has_gang && claim.stage != Stage::kCordon &&
+          (claim.granted() || !claim.reserved()));
+}
+
 bool is_in_line(const ClaimState& claim) {
   return !claim.granted() || claim.stage == Stage::kCordon;
 }
@@ -104,8 +112,8 @@ struct ClaimLoader::Part {
   std::vector<std::pair<const Claim*, ByteView>> hosts;
 };
 
-ClaimLoader::ClaimLoader(ClaimTable& table, HostPacker& hosts, Token revision)
-    : table_(table), hosts_(hosts), revision_(revision) {
+ClaimLoader::ClaimLoader(ClaimTable& table, LaneNumber lane, HostPacker& hosts, Token revision)
+    : table_(table), hosts_(hosts), revision_(revision), lane_(lane) {
   table_.rows_.share_below(table_.rows_.shape().end);
 }
 
@@ -140,6 +148,7 @@ ClaimLoader::Part ClaimLoader::load_part(std::span<const Record> records) {
     SavedClaim saved;
     wire::Cursor in(record.bytes);
     if (!saved.read(record.kind, in, revision_) || !in.rest().empty()) return {.malformed = true};
+    if (!belongs_in(lane_, saved)) return {.malformed = true};
     if (is_in_line(saved.state) || saved.state.unrecorded) {
       part.unusual.push_back(&record);
       continue;
@@ -207,6 +216,9 @@ bool ClaimLoader::count(const Part& part) {
 bool ClaimLoader::finish() {
   NameIndex& names = table_.names_;
   if (!table_.rows_.index_all(table_.by_token_)) return false;
+  if (table_.filter_.is_in_use()) {
+    table_.rows_.for_each([&](Position, const Claim& claim) { table_.filter_.add(claim.token); });
+  }
   for (Name* copy : names.index_all()) {
     const Claim& holder = *copy->holders.front();
     Name& name = *names.by_text().find(copy->text, copy->hash);

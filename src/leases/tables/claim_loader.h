@@ -13,7 +13,7 @@
 #include <span>
 #include <vector>
 
-#include "leases/tables/claim_table.h"
+#include "leases/tables/claim_tables.h"
 #include "wire/cursor.h"
 
 namespace tidelock::leases {
@@ -43,10 +43,11 @@ class HostPacker {
 class ClaimLoader {
  public:
   // `table` must be empty, and have begun to restore its rows.
-  ClaimLoader(ClaimTable& table, HostPacker& hosts, Token revision);
+  ClaimLoader(ClaimTable& table, LaneNumber lane, HostPacker& hosts, Token revision);
 
   // Passes over a record after its position. Its bytes must last until it is loaded.
   [[nodiscard]] bool note(RecordKind kind, Position position, wire::Cursor& in);
+  [[nodiscard]] std::size_t noted() const { return noted_.size(); }
   // Loads the noted records. It also calls `meanwhile`, on any thread, which may note others.
   [[nodiscard]] bool load(absl::FunctionRef<void()> meanwhile);
   // Builds the indexes, once all are loaded. No claim can be found before that.
@@ -81,6 +82,7 @@ class ClaimLoader {
   alignas(kCacheLine) std::array<std::mutex, 64> chunk_locks_;
   alignas(kCacheLine) std::vector<Record> noted_;
   std::uint32_t records_ = 0;
+  const LaneNumber lane_;
 };
 
 }  // namespace tidelock::leases

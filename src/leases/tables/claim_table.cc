@@ -63,6 +63,7 @@ const Claim& ClaimTable::add(Name& name, ClaimState&& state, Provenance&& proven
 const Claim& ClaimTable::index(const Claim& claim) {
   Name& name = *claim.name;
   by_token_.insert(claim);
+  filter_.add(claim.token);
   count(claim);
   if (claim.stage == Stage::kCordon) [[unlikely]] {
     if (!name.line) name.line = std::make_unique<Line>();
@@ -132,6 +133,7 @@ void ClaimTable::remove(const Claim& claim) {
   by_owner_.remove(claim.owner);
   count_members(claim, -1);
   by_token_.erase(claim);
+  filter_.remove(claim.token);
   rows_.remove(claim);
 }
 

@@ -16,6 +16,7 @@
 #include "leases/tables/name.h"
 #include "leases/tables/name_index.h"
 #include "leases/tables/reservation_table.h"
+#include "leases/tables/token_filter.h"
 #include "leases/tables/usage.h"
 #include "leases/tally.h"
 #include "protocol/cluster_config.h"
@@ -35,8 +36,13 @@ void prefetch_to_save(const Claim& claim);
 // Stores the claims, and keeps their indexes in step. It knows none of the rules.
 class ClaimTable {
  public:
-  ClaimTable(const nopaxos::ClusterVersion& version, const Now& now)
-      : version_(version), now_(now) {}
+  // It is one of `shared_among` that have about as many claims.
+  ClaimTable(const nopaxos::ClusterVersion& version, const Now& now, std::size_t shared_among = 1)
+      : version_(version),
+        now_(now),
+        by_token_(shared_among),
+        places_(shared_among),
+        names_(shared_among) {}
 
   const Claim& add(Name& name, ClaimState&& state, Provenance&& provenance = {});
   // Leaves the name, even with no claim, until forget_if_unused().
@@ -60,6 +66,9 @@ class ClaimTable {
   void move_in_line(const Claim& place, Stage stage, LeaseTime active_until);
 
   [[nodiscard]] const Claim* find(Token token) const { return by_token_.find(token); }
+  // From now on may_have() knows of the tokens above this one. The table must have none yet.
+  void filter_tokens_after(Token token) { filter_ = TokenFilter(token); }
+  [[nodiscard]] bool may_have(Token token) const { return filter_.may_have(token); }
   [[nodiscard]] const Claim* find_place(const Name& name, ClientId client) const {
     return places_.find({&name, client});
   }
@@ -179,6 +188,7 @@ class ClaimTable {
   Rows prefetched_due_;
   LeaseTime prefetched_at_;
   Rows prefetched_unrecorded_;
+  TokenFilter filter_;
   OverdueTally overdue_;
   Usage by_owner_;
   Usage waiters_by_owner_;

@@ -149,11 +149,10 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota
   return stored->reply;
 }
 
-[[gnu::flatten]] StoredResult* ClientTable::begin_newest_write(const nopaxos::Caller& caller,
-                                                               const Quota& quota,
-                                                               const Client& found,
-                                                               RequestNumber number,
-                                                               RequestNumber acknowledged) {
+[[gnu::flatten]] Client* ClientTable::begin_newest_write(const nopaxos::Caller& caller,
+                                                         const Quota& quota, const Client& found,
+                                                         RequestNumber number,
+                                                         RequestNumber acknowledged) {
   if (!belongs_to(found, caller) || number <= found.acknowledged) return nullptr;
   Client& client = rows_.edit(found);
   prolong(client, caller);
@@ -164,32 +163,31 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota
         number == acknowledged.next()) {
       client.acknowledged = acknowledged;
       last.number = number;
-      return &last;
+      return &client;
     }
   }
-  return add_newest_write(client, quota, number, acknowledged);
+  return add_newest_write(client, quota, number, acknowledged) ? &client : nullptr;
 }
 
-[[gnu::noinline]] StoredResult* ClientTable::add_newest_write(Client& client, const Quota& quota,
-                                                              RequestNumber number,
-                                                              RequestNumber acknowledged) {
+[[gnu::noinline]] bool ClientTable::add_newest_write(Client& client, const Quota& quota,
+                                                     RequestNumber number,
+                                                     RequestNumber acknowledged) {
   acknowledge(client, acknowledged);
   const bool is_newest = client.reserve.packed.empty() &&
                          (client.results.empty() || client.results.back().number < number);
   if (!is_newest || lead(number, client.acknowledged) > write_window(version_) ||
       !has_room(client, &quota, number)) {
-    return nullptr;
+    return false;
   }
   results_.add(client.owner());
-  StoredResult& stored = client.results.emplace_back();
-  stored.number = number;
-  return &stored;
+  client.results.emplace_back().number = number;
+  return true;
 }
 
-bool ClientTable::hear_from(const nopaxos::Caller& caller, ClientId id,
-                            RequestNumber acknowledged) {
-  const Client* found = find(caller, id);
-  if (found == nullptr) return false;
+[[gnu::flatten]] bool ClientTable::hear_from(const nopaxos::Caller& caller, ClientId id,
+                                             RequestNumber acknowledged, const Client* guess) {
+  const Client* found = by_id_.find_by_guess(id, guess);
+  if (found == nullptr || !belongs_to(*found, caller)) return false;
   Client& client = rows_.edit(*found);
   prolong(client, caller);
   acknowledge(client, acknowledged);

@@ -23,9 +23,11 @@ void save(Bytes& out, Position position, const SeatGroup& group) {
 }
 
 std::variant<SeatGroup*, Result> GroupTable::admit(PrincipalId owner, const Quota& quota,
-                                                   const KeepAlive& request) {
-  const SeatGroup* group = by_key_.find({request.client, request.group});
+                                                   const KeepAlive& request, const SeatGroup* guess,
+                                                   Settle settle) {
+  const SeatGroup* group = by_key_.find_by_guess({request.client, request.group}, guess);
   if (group == nullptr) return open(owner, quota, request);
+  if (group->is_unfinished()) settle();
   if (request.beat < group->beat) return superseded();
   if (request.beat == group->beat) return group->answer;
   return &rows_.edit(*group);
@@ -52,7 +54,7 @@ std::variant<SeatGroup*, Result> GroupTable::open(PrincipalId owner, const Quota
 
 // Further groups are scarce, so one whose leases were all released does not wait for their
 // deadlines.
-void GroupTable::patrol(std::size_t steps) {
+void GroupTable::patrol(std::size_t steps, Settle settle) {
   constexpr std::size_t kSeatsPerStep = 64;  // So it still passes rows faster than they come.
   const auto exists = [this](Token token) { return claims_.find(token) != nullptr; };
   const auto& clients = clients_.by_id();
@@ -64,11 +66,13 @@ void GroupTable::patrol(std::size_t steps) {
       steps, [&](const SeatGroup& group) { burst.add_line(clients.guess(group.client)); });
   burst.issue();
   rows_.patrol(steps, [&](const SeatGroup& group) -> std::size_t {
+    if (group.is_unfinished()) settle();
     std::size_t searched = 0;
     if (clients_.contains(group.client)) {
       if (group.index == 0) return 0;
       if (now_ < group.needed_until) {
         if (group.index < kOwnGroups) return 0;
+        settle();
         searched = std::ranges::find_if(group.seats, exists) - group.seats.begin();
         if (searched < group.seats.size()) return searched / kSeatsPerStep;
       }

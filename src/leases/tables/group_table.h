@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/hash/hash.h>
 
 #include <cstddef>
@@ -9,7 +10,7 @@
 
 #include "leases/containers/hash_index.h"
 #include "leases/containers/table.h"
-#include "leases/tables/claim_table.h"
+#include "leases/tables/claim_tables.h"
 #include "leases/tables/client_table.h"
 #include "leases/tables/usage.h"
 
@@ -27,6 +28,10 @@ struct SeatGroup {
   LeaseTime needed_until;  // All that it kept alive may have ended by then.
   // Zero in an empty one. A token may have ended since it joined.
   std::vector<Token, PoolAllocator<Token>> seats;
+
+  // From a KeepAlive's admission until all its lanes have reported, the row is half written.
+  static constexpr Millis kUnfinished{-1};
+  [[nodiscard]] bool is_unfinished() const { return answer.pause == kUnfinished; }
 };
 
 void save(Bytes& out, Position position, const SeatGroup& group);
@@ -43,17 +48,20 @@ class GroupTable {
     friend std::uint64_t hash_of(Key key) { return absl::HashOf(key.client.value, key.index); }
   };
 
-  GroupTable(const ClientTable& clients, const ClaimTable& claims, const LeaseTime& now,
+  GroupTable(const ClientTable& clients, const ClaimTables& claims, const LeaseTime& now,
              const Limits& limits)
       : clients_(clients), claims_(claims), now_(now), limits_(limits) {}
 
+  using Settle = absl::FunctionRef<void()>;  // Finishes all that the lanes were given.
+
   // The group on which `request` is to take effect now, or else the answer to that request.
   [[nodiscard]] std::variant<SeatGroup*, Result> admit(PrincipalId owner, const Quota& quota,
-                                                       const KeepAlive& request);
+                                                       const KeepAlive& request,
+                                                       const SeatGroup* guess, Settle settle);
 
   // Among the next `steps` rows, forgets the groups of clients that are gone, and the groups that
   // are no longer needed. But a client's first group lasts as long as the client.
-  void patrol(std::size_t steps);
+  void patrol(std::size_t steps, Settle settle);
 
   [[nodiscard]] const auto& by_key() const { return by_key_; }  // For prefetching.
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
@@ -75,7 +83,7 @@ class GroupTable {
   void remove(const SeatGroup& group);
 
   const ClientTable& clients_;
-  const ClaimTable& claims_;
+  const ClaimTables& claims_;
   const LeaseTime& now_;
   const Limits& limits_;
   Table<SeatGroup> rows_;

@@ -24,8 +24,6 @@ constexpr std::size_t kMaxScannedBytes = 32 << 10;
 constexpr std::size_t kMaxPassedOver = 16 << 10;
 constexpr std::size_t kRoom = nopaxos::kMaxOutputBody - 16;
 
-constexpr std::size_t kMaxChangeFraming = 40;  // All of a ChangeRecord but its three texts.
-
 constexpr Duration kMarkInterval = 1s;
 constexpr std::size_t kMostMarks = History::kKeptFor / kMarkInterval + 1;
 
@@ -52,15 +50,14 @@ struct History::Chunk {
   // Texts packed into blocks of the pool.
   class Column {
    public:
-    // The encoding of `record` has at most `most` bytes.
-    void set(std::size_t row, const auto& record, std::size_t most) {
+    void set(std::size_t row, std::size_t most, const auto& write) {
       if (blocks_.empty() || used_ + most > sizeof(Block)) {
         blocks_.push_back(std::make_unique_for_overwrite<Block>());
         prefetch_aligned_row(blocks_.back().get());  // It was last used millions of changes ago.
         used_ = 0;
       }
       char* const start = blocks_.back()->bytes.data() + used_;
-      const auto size = static_cast<std::uint32_t>(wire::put_in_place(start, record) - start);
+      const auto size = static_cast<std::uint32_t>(write(start) - start);
       places_[row] = {static_cast<std::uint8_t>(blocks_.size() - 1), used_ & 0xfff, size & 0xfff};
       used_ += size;
     }
@@ -106,13 +103,12 @@ void History::note_time(LeaseTime now) {
   if (marks_.size() == kMostMarks) old_through_ = marks_.front().newest;
 }
 
-void History::append(const auto& record, const ChangeView& change, ByteView who) {
+void History::append(ByteView name, std::size_t most, const auto& write) {
   const std::size_t index = lead(newest_, chunks_after_) % kChangesPerChunk;
   if (index == 0) chunks_.push_back(std::allocate_shared<Chunk>(PoolAllocator<Chunk>()));
   Chunk& chunk = *chunks_.back();
-  chunk.changes.set(index, record,
-                    kMaxChangeFraming + change.name.size() + change.value.size() + who.size());
-  chunk.starts[index] = first_word(change.name);
+  chunk.changes.set(index, most, write);
+  chunk.starts[index] = first_word(name);
   ++newest_;
 
   if (lead(newest_, forgotten_) > capacity_) ++forgotten_;
@@ -121,19 +117,33 @@ void History::append(const auto& record, const ChangeView& change, ByteView who)
   chunks_after_ = chunks_after_ + kChangesPerChunk;
 }
 
-[[gnu::flatten]] void History::record(Change::Kind kind, const Claim& claim, Token replaces) {
-  if (!claim.granted()) return;
-  // Two go for each that comes, so the history shrinks again after a burst. A restore forgets none.
+void History::append(const ChangeRecord& record, bool is_of_version_1) {
+  append(record.change.name, room_for(record), [&](char* next) {
+    return is_of_version_1 ? wire::put_in_place(next, record.change)
+                           : wire::put_in_place(next, record);
+  });
+  if (is_of_version_1) version_1_end_ = newest_;
+}
+
+// Two go for each that comes, so the history shrinks again after a burst. A restore forgets none.
+void History::forget_some() {
   forgotten_ =
       forgotten_ + std::min<std::uint64_t>({2, lead(old_through_, forgotten_),
                                             lead(newest_.next(), forgotten_ + kKeptAnyway)});
-  const ByteView value = kind <= Change::Kind::kTransferred ? claim.value.view() : ByteView();
-  const ChangeView change{newest_.next(), kind, claim.name->text, claim.token, replaces, value};
-  const std::uint16_t limit = claim.stage == Stage::kCordon ? kCordonsLimit : claim.limit;
-  const ByteView who = witness_ != nullptr ? witness_->note_change(kind, claim, replaces) : "";
-  if (version_ >= nopaxos::kVersion2) return append(ChangeRecord{change, limit, who}, change, who);
-  append(change, change, {});
-  version_1_end_ = newest_;
+}
+
+[[gnu::flatten]] void History::add(ChangeRecord& record) {
+  forget_some();
+  record.change.revision = newest_.next();
+  append(record, version_ == nopaxos::kVersion1);
+}
+
+[[gnu::flatten]] void History::add(ByteView encoded) {
+  constexpr std::size_t kLongestRevision = 10;
+  forget_some();
+  append(name_in(encoded), kLongestRevision + encoded.size(), [&](char* next) {
+    return copy_short(encoded.substr(1), wire::put_in_place(next, newest_.next()));
+  });
 }
 
 ByteView History::encoded(Revision revision) const {
@@ -296,14 +306,13 @@ bool History::may_follow(const ChangeView& change) const {
 
 bool History::restore(const ChangeView& change) {
   if (!may_follow(change) || version_1_end_ != newest_) return false;
-  append(change, change, {});
-  version_1_end_ = newest_;
+  append({change}, /*is_of_version_1=*/true);
   return true;
 }
 
 bool History::restore(const ChangeRecord& record) {
   if (!may_follow(record.change) || record.who.size() > kMaxActor) return false;
-  append(record, record.change, record.who);
+  append(record, /*is_of_version_1=*/false);
   return version_ >= nopaxos::kVersion2;
 }
 

@@ -9,7 +9,6 @@
 
 #include "leases/streams.h"
 #include "leases/tables/name.h"
-#include "leases/tables/witness.h"
 #include "protocol/cluster_config.h"
 
 namespace tidelock::leases {
@@ -37,10 +36,15 @@ class History {
   void set_capacity(std::uint32_t capacity);  // Forgets the oldest changes beyond it.
   void note_time(LeaseTime now);              // Without this, only the capacity counts.
 
-  void set_witness(Witness& witness) { witness_ = &witness; }
+  // These give the change the next revision. The second takes the encoding of a ChangeRecord whose
+  // revision is zero, which has at most room_for() bytes.
+  void add(ChangeRecord& record);
+  void add(ByteView encoded);
+  [[nodiscard]] static std::size_t room_for(const ChangeRecord& record) {
+    return kMaxChangeFraming + record.change.name.size() + record.change.value.size() +
+           record.who.size();
+  }
 
-  // Does nothing for a place in line.
-  void record(Change::Kind kind, const Claim& claim, Token replaces = {});
   [[nodiscard]] Result read(const Watch& watch, nopaxos::ClusterVersion version) const;
   // Adds the changes under any of `prefixes` and finishes `out`, with work in proportion to its
   // room. The history must have the whole range.
@@ -71,10 +75,14 @@ class History {
   struct Chunk;
   class Reading;
 
-  void append(const auto& record, const ChangeView& change, ByteView who);  // Its parts.
+  static constexpr std::size_t kMaxChangeFraming = 40;  // All of a ChangeRecord but its texts.
+
+  void forget_some();
+  // `write` is given room for `most` bytes, and returns the end of those that it wrote.
+  void append(ByteView name, std::size_t most, const auto& write);
+  void append(const ChangeRecord& record, bool is_of_version_1);
   [[nodiscard]] bool may_follow(const ChangeView& change) const;
 
-  Witness* witness_ = nullptr;
   std::uint32_t capacity_;
   const nopaxos::ClusterVersion& version_;
   Revision forgotten_;

@@ -1,7 +1,6 @@
 #include "leases/tables/lookahead.h"
 
 #include <bit>
-#include <boost/pfr/core.hpp>
 
 #include "base/overloaded.h"
 #include "base/prefetch.h"
@@ -9,15 +8,6 @@
 #include "leases/relay.h"
 
 namespace tidelock::leases {
-namespace {
-
-constexpr std::size_t kFewSeats = 16;
-
-void clear_all(auto& lists) {
-  boost::pfr::for_each_field(lists, [](auto& list) { list.clear(); });
-}
-
-}  // namespace
 
 void Lookahead::note(const nopaxos::Caller& caller, const Request& request) {
   std::visit(Overloaded{
@@ -25,17 +15,9 @@ void Lookahead::note(const nopaxos::Caller& caller, const Request& request) {
                    note(write.client);
                    note(write.operation);
                  },
-                 [&](const KeepAlive& keep_alive) {
-                   note(keep_alive.client);
-                   keys_.keep_alives.push_back(
-                       {groups_.by_key().prefetch({keep_alive.client, keep_alive.group}, burst_),
-                        first_word(keep_alive.leases), first_word(keep_alive.places)});
-                   for (const auto& join : keep_alive.joins)
-                     note(join.handle.token, keys_.extended);
-                 },
                  [&](const Get& get) { note_name(get.name); },
                  [&](const Inspect& inspect) { note_name(inspect.get.name); },
-                 [&](const Validate& validate) { note(validate.token, keys_.named); },
+                 [&](const Validate& validate) { note(validate.token, Need::kName); },
                  [&](const auto& other) {
                    if constexpr (requires { other.nonce; }) {
                      clients_.prefetch_origin(caller, other.nonce, burst_);
@@ -46,36 +28,37 @@ void Lookahead::note(const nopaxos::Caller& caller, const Request& request) {
              request);
 }
 
-// An acquire or a release has a longer chain, which goes the way of the noted requests' chains.
 inline void Lookahead::note(ShortWrite& write) {
   using enum ShortWrite::Kind;
   if (write.kind == kNone) return;
   write.client_hash = clients_.by_id().hash(write.client);
+  write.likely_lease = nullptr;
+  if (write.kind == kKeepAlive) return note_keep_alive(write);
   if (write.kind == kAcquire) {
-    note_name(write.name);
-    write.hash = keys_.names.back();
-    ++acquired_;
+    write.hash = note_name(write.name, /*is_acquired=*/true);
     return;
   }
-  write.hash = claims_.by_token().hash(write.handle.token);
-  if (write.kind == kRelease) return keys_.ended.push_back(write.hash);
-  if (write.reads_name) keys_.named.push_back(write.hash);
+  const LaneNumber lane = tables_.usual_lane_of(write.handle.token);
+  if (reaches(lane, write.handle.token)) claims_.note(lane, write);
+}
+
+void Lookahead::note_keep_alive(ShortWrite& write) {
+  const KeepAlive& request = *write.keep_alive;
+  keep_alives_.push_back(
+      {&write, groups_.by_key().prefetch({request.client, request.group}, burst_)});
+  for (const auto& join : request.joins) note(join.handle.token, Need::kDeadline);
 }
 
 void Lookahead::note(const Operation& operation) {
   const auto cases = Overloaded{
-      [&](const Renew& renew) { note(renew.lease.token, keys_.named); },
-      [&](const Release& release) { note(release.handle.token, keys_.ended); },
-      [&](const Confirm& confirm) { note(confirm.place.token, keys_.named); },
-      [&](const SetValue& set) { note(set.lease.token, keys_.named); },
-      [&](const Adopt& adopt) { note(adopt.handle.token, keys_.named); },
-      [&](const Acquire& acquire) {
-        note_name(acquire.name);
-        ++acquired_;
-      },
+      [&](const Renew& renew) { note(renew.lease.token, Need::kName); },
+      [&](const Release& release) { note(release.handle.token, Need::kEnd); },
+      [&](const Confirm& confirm) { note(confirm.place.token, Need::kName); },
+      [&](const SetValue& set) { note(set.lease.token, Need::kName); },
+      [&](const Adopt& adopt) { note(adopt.handle.token, Need::kName); },
+      [&](const Acquire& acquire) { note_name(acquire.name, /*is_acquired=*/true); },
       [&](const AcquireAll& all) {
-        for (const auto& member : all.members) note_name(member.name);
-        acquired_ += all.members.size();
+        for (const auto& member : all.members) note_name(member.name, /*is_acquired=*/true);
       },
       [](const auto&) {},
   };
@@ -83,79 +66,79 @@ void Lookahead::note(const Operation& operation) {
   wrapped != nullptr ? std::visit(cases, *wrapped) : std::visit(cases, operation);
 }
 
-void Lookahead::fetch_rest(Token revision, std::span<ShortWrite> writes) {
+inline void Lookahead::note(Token token, Need need) {
+  const LaneNumber lane = tables_.usual_lane_of(token);
+  if (reaches(lane, token)) claims_.note(lane, token, need);
+}
+
+// The router will look for a side lane's token at home first.
+inline bool Lookahead::reaches(LaneNumber lane, Token token) {
+  if (lane == kHomeLane) return true;
+  if (tables_.home().may_have(token)) tables_.home().by_token().prefetch(token, burst_);
+  return reach_ == Reach::kAllLanes;
+}
+
+// Tokens are issued in turn, so we know where the new ones will go.
+ShortHash Lookahead::note_name(ByteView name, bool is_acquired) {
+  const ShortHash hash = tables_.home().names().by_text().hash(name);
+  claims_.note_name(kHomeLane, hash);
+  if (!tables_.is_spread()) {
+    if (is_acquired) claims_.note_new_claim(kHomeLane, ++revision_);
+  } else if (reach_ == Reach::kAllLanes) {
+    const LaneNumber side = ClaimTables::side_of(name);
+    claims_.note_name(side, hash);
+    if (is_acquired)
+      claims_.note_new_claim(side, revision_ = ClaimTables::next_token(side, revision_));
+  }
+  return hash;
+}
+
+void Lookahead::fetch_rest(std::span<ShortWrite> writes) {
   for (ShortWrite& write : writes) note(write);
   if (enrolled_ > 0) clients_.prefetch_to_add(std::exchange(enrolled_, 0), burst_);
-  if (acquired_ > 0) claims_.prefetch_to_add(acquired_, burst_);
-  // Tokens are issued in turn, so we know where the new ones will go.
-  for (; acquired_ > 0; --acquired_) claims_.by_token().prefetch(++revision, burst_);
-  burst_.issue();
+  claims_.fetch_first_links();
   for (const ShortWrite& write : writes) {
-    if (write.kind == ShortWrite::Kind::kNone) continue;
-    clients_.by_id().prefetch_by_hash(write.client_hash);
-    if (write.kind != ShortWrite::Kind::kAcquire) claims_.by_token().prefetch_by_hash(write.hash);
+    if (write.kind != ShortWrite::Kind::kNone) clients_.by_id().prefetch_by_hash(write.client_hash);
   }
   fetch_second_links(writes);
   fetch_third_links(writes);
-  fetch_fourth_links();
-  fetch_seated_claims();
-  clear_all(keys_);
-  clear_all(rows_);
-}
-
-template <class Row>
-void Lookahead::fetch_rows(const auto& index, const Hashes& hashes,
-                           std::vector<const Row*>& fetched) {
-  for (const ShortHash hash : hashes) {
-    if (const Row* row = index.guess_by_hash(hash)) burst_.add_row(fetched.emplace_back(row));
-  }
+  claims_.fetch_last_links();
+  client_keys_.clear();
+  client_rows_.clear();
+  if (keep_alives_.empty()) return;
+  for (const Kept& kept : keep_alives_) note_seats(*kept.write);
+  claims_.fetch_all();
+  keep_alives_.clear();
 }
 
 void Lookahead::fetch_second_links(std::span<ShortWrite> writes) {
-  for (Kept& kept : keys_.keep_alives) {
-    kept.group = groups_.by_key().guess_by_hash(kept.hash);
-    burst_.add_row(kept.group);
+  for (const auto& [write, hash] : keep_alives_)
+    burst_.add_row(write->likely_group = groups_.by_key().guess_present(hash));
+  for (const ShortHash hash : client_keys_) {
+    if (const Client* client = clients_.by_id().guess_by_hash(hash))
+      burst_.add_row(client_rows_.emplace_back(client));
   }
-  fetch_rows(claims_.by_token(), keys_.ended, rows_.ended);
-  fetch_rows(claims_.names().by_text(), keys_.names, rows_.names);
-  fetch_rows(claims_.by_token(), keys_.named, rows_.named);
-  fetch_rows(clients_.by_id(), keys_.clients, rows_.clients);
-  for (const ShortHash hash : keys_.extended)
-    burst_.add_line(claims_.by_token().guess_by_hash(hash));
   for (ShortWrite& write : writes) {
-    using enum ShortWrite::Kind;
-    if (write.kind == kNone) continue;
-    write.likely_client = clients_.by_id().guess_present(write.client_hash);
-    write.likely_lease =
-        write.kind != kAcquire ? claims_.by_token().guess_present(write.hash) : nullptr;
+    if (write.kind != ShortWrite::Kind::kNone)
+      write.likely_client = clients_.by_id().guess_present(write.client_hash);
   }
-  burst_.issue();
+  claims_.fetch_second_links();
   for (const ShortWrite& write : writes) {
-    if (write.kind == ShortWrite::Kind::kNone || write.likely_client == nullptr) continue;
-    prefetch_aligned_row(write.likely_client);
-    const void* const lease = write.likely_lease;
-    prefetch_line(lease != nullptr ? lease : &write);  // No branch.
+    if (write.kind != ShortWrite::Kind::kNone && write.likely_client != nullptr)
+      prefetch_aligned_row(write.likely_client);
   }
 }
 
 void Lookahead::fetch_third_links(std::span<const ShortWrite> writes) {
-  std::erase_if(keys_.keep_alives, [](const Kept& kept) { return kept.group == nullptr; });
-  for (const Kept& kept : keys_.keep_alives) {
-    const auto& seats = kept.group->seats;
+  std::erase_if(keep_alives_, [](const Kept& kept) { return kept.write->likely_group == nullptr; });
+  for (const Kept& kept : keep_alives_) {
+    const auto& seats = kept.write->likely_group->seats;
     for (std::size_t at = 0; at < seats.size(); at += kCacheLine / sizeof(Token)) {
       burst_.add_line(&seats[at]);
     }
   }
-  for (const Claim* claim : rows_.named) {
-    burst_.add_row(claim->name);
-    if (!claim->granted()) claim->value.prefetch(burst_);  // A Confirm may copy it.
-  }
-  for (const Name* name : rows_.names) {
-    name->text.prefetch(burst_);
-    burst_.add_row(name->holders.front());
-  }
-  // The pool hands out the block that it was given last. So a reply or a value that is about to be
-  // freed is the next one to be written.
+  // The pool hands out the block that it was given last. So a reply that is about to be freed is
+  // the next one to be written.
   const auto fetch_results = [&](const Client* client) {
     if (client == nullptr || client->results.empty()) return;
     if (client->results.capacity() == 1) return client->results.front().reply.prefetch(burst_);
@@ -163,49 +146,23 @@ void Lookahead::fetch_third_links(std::span<const ShortWrite> writes) {
     burst_.add_line(&client->results.front());
     burst_.add_line(&client->results.back());
   };
-  for (const Claim* claim : rows_.ended) {
-    claims_.prefetch_to_remove(*claim, burst_);
-    claim->value.prefetch(burst_);
-  }
-  for (const Client* client : rows_.clients) fetch_results(client);
+  for (const Client* client : client_rows_) fetch_results(client);
   for (const ShortWrite& write : writes) {
-    if (write.kind != ShortWrite::Kind::kNone) fetch_results(write.likely_client);
+    if (write.kind < ShortWrite::Kind::kKeepAlive) fetch_results(write.likely_client);
   }
-  burst_.issue();
+  claims_.fetch_third_links();
 }
 
-void Lookahead::fetch_fourth_links() {
-  for (const Claim* claim : rows_.ended) claims_.names().prefetch_to_erase(*claim->name, burst_);
-  for (const Claim* claim : rows_.named) claim->name->text.prefetch(burst_);
-  for (const Name* name : rows_.names) {
-    if (!name->holders.empty()) name->holders.front()->value.prefetch(burst_);
-  }
-  for (const Kept& kept : keys_.keep_alives) note_seats(kept);
-  burst_.issue();
-}
-
-// The Keeper overlaps the waits for one group's seats, which gains little if they are few.
-void Lookahead::note_seats(const Kept& kept) {
-  const auto& seats = kept.group->seats;
+void Lookahead::note_seats(const ShortWrite& write) {
+  const auto& seats = write.likely_group->seats;
   if (seats.size() > kFewSeats) return;
-  const auto note_all = [&](std::uint64_t mask, Hashes& list) {
+  const auto note_all = [&](std::uint64_t mask, Need need) {
     for (mask &= (std::uint64_t{1} << seats.size()) - 1; mask != 0; mask &= mask - 1) {
-      note(seats[std::countr_zero(mask)], list);
+      note(seats[std::countr_zero(mask)], need);
     }
   };
-  note_all(kept.leases, keys_.seated_leases);
-  note_all(kept.places, keys_.seated_places);
-}
-
-void Lookahead::fetch_seated_claims() {
-  for (const ShortHash hash : keys_.seated_leases)
-    burst_.add_line(claims_.by_token().guess_by_hash(hash));
-  fetch_rows(claims_.by_token(), keys_.seated_places, rows_.places);
-  burst_.issue();
-  std::erase_if(rows_.places, [](const Claim* claim) { return claim->granted(); });
-  for (const Claim* place : rows_.places) prefetch_aligned_row(place->name);
-  for (const Claim* place : rows_.places) prefetch_row(place->name->line.get());
-  for (const Claim* place : rows_.places) place->name->line->prefetch();
+  note_all(first_word(write.keep_alive->leases), Need::kDeadline);
+  note_all(first_word(write.keep_alive->places), Need::kLine);
 }
 
 }  // namespace tidelock::leases

@@ -15,6 +15,8 @@ namespace tidelock::leases {
 // Owns the names, and finds them by their text or in order.
 class NameIndex {
  public:
+  explicit NameIndex(std::size_t shared_among = 1) : by_text_(shared_among) {}  // See HashIndex.
+
   Name& find_or_add(ByteView text);
   Name& add(ByteView text, ShortHash hash);  // It must not be here yet.
   void erase(Name& name);

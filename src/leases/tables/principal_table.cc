@@ -24,7 +24,7 @@ void save(Bytes& out, Position position, const Account& account) {
   wire::put(out, account);
 }
 
-PrincipalTable::PrincipalTable(const ClientTable& clients, const ClaimTable& claims,
+PrincipalTable::PrincipalTable(const ClientTable& clients, const ClaimTables& claims,
                                const LeaseTime& now, const nopaxos::ClusterVersion& version)
     : clients_(clients),
       claims_(claims),
@@ -269,6 +269,10 @@ Result PrincipalTable::remove(const Account& account) {
 
 Principal PrincipalTable::describe(const Account& account) const {
   const PrincipalId id = principal_of(account.credential);
+  const auto in_all_lanes = [&](auto usage) {
+    return static_cast<std::uint32_t>(
+        claims_.sum([&](const ClaimTable& lane) { return (lane.*usage)().of(id); }));
+  };
   return {.name = account.name,
           .credential = account.credential,
           .previous = account.previous,
@@ -277,8 +281,8 @@ Principal PrincipalTable::describe(const Account& account) const {
           .policy = account.policy,
           .amendments = account.amendments,
           .clients = clients_.by_owner().of(id),
-          .leases = claims_.by_owner().of(id),
-          .waiters = claims_.waiters_by_owner().of(id),
+          .leases = in_all_lanes(&ClaimTable::by_owner),
+          .waiters = in_all_lanes(&ClaimTable::waiters_by_owner),
           .results = clients_.results_by_owner().of(id)};
 }
 

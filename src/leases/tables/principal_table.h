@@ -9,7 +9,7 @@
 #include "leases/containers/table.h"
 #include "leases/lease_clock.h"
 #include "leases/operations.h"
-#include "leases/tables/claim_table.h"
+#include "leases/tables/claim_tables.h"
 #include "leases/tables/client_table.h"
 #include "protocol/cluster_config.h"
 
@@ -54,7 +54,7 @@ struct RivalTime {
 // The principals. It holds no key: a sequencer derives a principal's key from its credential.
 class PrincipalTable {
  public:
-  PrincipalTable(const ClientTable& clients, const ClaimTable& claims, const LeaseTime& now,
+  PrincipalTable(const ClientTable& clients, const ClaimTables& claims, const LeaseTime& now,
                  const nopaxos::ClusterVersion& version);
 
   // Null unless that key is in force.
@@ -99,7 +99,7 @@ class PrincipalTable {
   [[nodiscard]] Principal describe(const Account& account) const;
 
   const ClientTable& clients_;
-  const ClaimTable& claims_;
+  const ClaimTables& claims_;
   const LeaseTime& now_;
   const nopaxos::ClusterVersion& version_;
   const Account operator_;

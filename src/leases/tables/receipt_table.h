@@ -8,7 +8,7 @@
 
 #include "leases/containers/hash_index.h"
 #include "leases/containers/table.h"
-#include "leases/tables/claim_table.h"
+#include "leases/tables/claim_tables.h"
 #include "leases/tables/principal_table.h"
 #include "leases/tables/usage.h"
 
@@ -62,7 +62,7 @@ class ReceiptTable {
  public:
   using Execute = absl::FunctionRef<Result(const LeaseOperation&)>;
 
-  ReceiptTable(const ClaimTable& claims, const PrincipalTable& principals, const Now& now,
+  ReceiptTable(const ClaimTables& claims, const PrincipalTable& principals, const Now& now,
                const Limits& limits, const nopaxos::ClusterVersion& version)
       : claims_(claims), principals_(principals), now_(now), limits_(limits), version_(version) {}
 
@@ -105,7 +105,7 @@ class ReceiptTable {
   void index(const Receipt& receipt);
   void forget(const Receipt& receipt);
 
-  const ClaimTable& claims_;
+  const ClaimTables& claims_;
   const PrincipalTable& principals_;
   const Now& now_;
   const Limits& limits_;

@@ -12,6 +12,7 @@
 
 #include "base/last_words.h"
 #include "leases/principal.h"
+#include "nopaxos/execution.h"
 
 namespace tidelock::server {
 namespace {
@@ -50,8 +51,7 @@ void on_fatal_signal(int signal, siginfo_t* info, void* /*context*/) {
 
 }  // namespace
 
-CrashReporter::CrashReporter(std::string server, const nopaxos::Execution& execution)
-    : server_(std::move(server)), execution_(execution) {
+CrashReporter::CrashReporter(std::string server) : server_(std::move(server)) {
   struct sigaction action {};
   action.sa_sigaction = on_fatal_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
@@ -74,12 +74,13 @@ CrashReporter::Scope::~Scope() {
 
 // The heap and the log's thread may be broken, so the line is built on the stack and written here.
 void CrashReporter::report() const {
-  if (execution_.slot == nopaxos::Slot{}) return;
+  const nopaxos::Execution& execution = nopaxos::this_threads_execution;
+  if (execution.slot == nopaxos::Slot{}) return;
   fmt::basic_memory_buffer<char, 1024> line;
   fmt::format_to(fmt::appender(line),
                  R"(level=critical server={} event="state machine crashed" slot={})", server_,
-                 execution_.slot.value);
-  if (const nopaxos::Request* request = execution_.request) {
+                 execution.slot.value);
+  if (const nopaxos::Request* request = execution.request) {
     const nopaxos::ConnectionId connection = request->caller.connection;
     fmt::format_to(fmt::appender(line), R"( principal={} connection={:016x}{:016x} excerpt=")",
                    leases::principal_of(request->caller.credential), connection.high,

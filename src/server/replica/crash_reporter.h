@@ -2,8 +2,6 @@
 
 #include <string>
 
-#include "nopaxos/execution.h"
-
 namespace tidelock::server {
 
 // Logs the slot and the request that the state machine was executing when it crashed. There can be
@@ -19,16 +17,15 @@ class CrashReporter {
     ~Scope();
   };
 
-  CrashReporter(std::string server, const nopaxos::Execution& execution);
+  explicit CrashReporter(std::string server);
   CrashReporter(const CrashReporter&) = delete;
   ~CrashReporter();
 
-  // Writes that line, unless no slot is being executed. Safe in a signal handler.
+  // Writes that line, unless this thread is executing no slot. Safe in a signal handler.
   void report() const;
 
  private:
   std::string server_;
-  const nopaxos::Execution& execution_;
 };
 
 }  // namespace tidelock::server

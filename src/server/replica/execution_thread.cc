@@ -15,10 +15,10 @@ constexpr unsigned kJobsPerReport = 64;
 
 }  // namespace
 
-ExecutionThread::ExecutionThread(nopaxos::ExecutionStage& stage, std::string server,
+ExecutionThread::ExecutionThread(nopaxos::ExecutionStage& stage, const CrashReporter& reporter,
                                  const net::Waker& progress, std::function<void()> observe)
     : stage_(stage),
-      reporter_(std::move(server), stage.execution()),
+      reporter_(reporter),
       progress_(progress),
       observe_(std::move(observe)),
       thread_(start_background_thread([this] { run(); })) {
@@ -92,7 +92,7 @@ void ExecutionThread::work() {
     }
     observe_();
     stage_.report();
-    if (stopping_ || !stage_.has_work()) return;
+    if (stopping_ || !stage_.has_work()) return stage_.settle();
     progress_.wake();
   }
 }

@@ -5,7 +5,6 @@
 #include <exception>
 #include <functional>
 #include <mutex>
-#include <string>
 #include <thread>
 
 #include "net/poller.h"
@@ -21,8 +20,8 @@ class ExecutionThread {
  public:
   // `observe` may read the state machine. It is called before the thread takes over, and on the
   // thread before each report of finished jobs.
-  ExecutionThread(nopaxos::ExecutionStage& stage, std::string server, const net::Waker& progress,
-                  std::function<void()> observe);
+  ExecutionThread(nopaxos::ExecutionStage& stage, const CrashReporter& reporter,
+                  const net::Waker& progress, std::function<void()> observe);
   ~ExecutionThread();
 
   // Sees to the stage's jobs. Returns true if it has done them itself; otherwise the thread wakes
@@ -38,7 +37,7 @@ class ExecutionThread {
   void work();
 
   nopaxos::ExecutionStage& stage_;
-  const CrashReporter reporter_;
+  const CrashReporter& reporter_;
   const net::Waker& progress_;
   std::function<void()> observe_;
 

@@ -141,17 +141,19 @@ TEST(RestoredHistory, EndsALongReadWhereTheOriginalDoes) {
   EXPECT_EQ(as<Piece>(service.send(range)).through, original.through);
 }
 
+void add_a_change(History& history) {
+  ChangeRecord record;
+  history.add(record);
+}
+
 TEST(HistorySize, FollowsTimeBetweenItsLeastAndItsCapacity) {
   const nopaxos::ClusterVersion version = nopaxos::kVersion2;
   History history(2'000'000, version);
-  Name name;
-  Claim claim;
-  claim.name = &name;
   LeaseTime now;
   const auto kept_after_a_minute_at = [&](std::size_t rate) {
     for (int second = 0; second < 60; ++second) {
       history.note_time(now += 1s);
-      for (std::size_t i = 0; i < rate; ++i) history.record(Change::Kind::kExpired, claim);
+      for (std::size_t i = 0; i < rate; ++i) add_a_change(history);
     }
     return lead(history.newest(), history.forgotten());
   };
@@ -164,11 +166,8 @@ TEST(HistorySize, FollowsTimeBetweenItsLeastAndItsCapacity) {
 TEST(RestoredHistory, HasEvenTheChangesThatAreDueToBeForgotten) {
   const nopaxos::ClusterVersion version = nopaxos::kVersion2;
   History live(2 * History::kKeptAnyway, version);
-  Name name;
-  Claim claim;
-  claim.name = &name;
   for (std::size_t i = 0; i < History::kKeptAnyway + 1000; ++i) {
-    live.record(Change::Kind::kExpired, claim);
+    add_a_change(live);
   }
   for (LeaseTime now; now < LeaseTime(2 * History::kKeptFor); now += 1s) live.note_time(now);
 
@@ -179,7 +178,7 @@ TEST(RestoredHistory, HasEvenTheChangesThatAreDueToBeForgotten) {
   }
   for (History* history : {&live, &restored}) {
     EXPECT_EQ(history->forgotten(), Revision{});
-    history->record(Change::Kind::kExpired, claim);
+    add_a_change(*history);
     EXPECT_EQ(history->forgotten(), Revision{2});
   }
 }

@@ -60,7 +60,8 @@ class Executing : public testing::Test {
   net::Poller poller;
   net::Waker progress;
   std::atomic<std::uint64_t> observed = 0;
-  ExecutionThread thread{stage, "replica-0", progress, [this] { observed = machine.slots; }};
+  CrashReporter reporter{"replica-0"};
+  ExecutionThread thread{stage, reporter, progress, [this] { observed = machine.slots; }};
   nopaxos::Slot submitted;
   nopaxos::Slot collected;
 };

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "nopaxos/execution.h"
 #include "server/replica/crash_reporter.h"
 #include "support/stalled_log.h"
 
@@ -25,8 +26,8 @@ TEST(LastWords, ACrashOfTheStateMachineDoesNotWaitForAStalledLog) {
   const support::StalledLog log;
   const auto story = [&] {
     log.become_stderr();
-    const nopaxos::Execution execution{.slot = {7}};
-    const CrashReporter reporter("replica-0", execution);
+    nopaxos::this_threads_execution = {.slot = {7}};
+    const CrashReporter reporter("replica-0");
     const CrashReporter::Scope running(reporter);
     std::abort();
   };

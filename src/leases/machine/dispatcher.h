@@ -1,0 +1,126 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "leases/machine/crew.h"
+#include "leases/machine/merger.h"
+#include "leases/machine/spanning.h"
+#include "leases/machine/state.h"
+#include "leases/machine/tasks.h"
+#include "leases/tables/outbox.h"
+
+namespace tidelock::leases {
+
+// What the side lanes add to a Census.
+struct SideTotals {
+  std::size_t names = 0;
+  std::size_t claims = 0;
+  std::size_t waiters = 0;
+  Tally tally;
+  OverdueTally overdue;
+};
+
+// Gives tasks to their lanes, and the replies to the Merger.
+//
+// Usually each task runs at once. In a batch that is deferred, only the home lane's do. The side
+// lanes' tasks collect in a run, which the Crew does while the router fills the next one:
+//
+//   router   fill 1 | fill 2 | merge 1, fill 3 | merge 2, fill 4 | ...
+//   crew            | run 1  | run 2           | run 3           | ...
+//
+// The results are the same either way. See journal/lanes.md.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): it keeps threads apart.
+class Dispatcher {
+ public:
+  // The state must be between two slots. With no crew, no batch can be deferred. `at_rest` is
+  // called with the lanes at rest, at least once in each batch or run.
+  Dispatcher(State& state, Scrubber& scrubber, Crew* crew, std::function<void()> at_rest);
+  Dispatcher(const Dispatcher&) = delete;
+  Dispatcher& operator=(const Dispatcher&) = delete;
+  ~Dispatcher();
+
+  [[nodiscard]] bool can_defer(const nopaxos::OutputSink& out) const {
+    return crew_ != nullptr && state_.tables.is_spread() && out.may_be_held();
+  }
+  // A batch is a slot, or some unlogged reads.
+  void begin_batch(nopaxos::OutputSink& out, bool defers);
+  void end_batch(std::optional<LeaseTime> now);
+
+  void open_lanes(LeaseTime before, std::size_t requests);  // That was the time of the last slot.
+  void close_lanes();
+  void patrol_home(std::size_t steps);
+
+  // Each request begins with the first of these, and ends with one of the others.
+  void begin_request(const nopaxos::Request& request) {
+    out_->begin_request(*(request_ = &request));
+  }
+  void write(const ShortWrite& write, const Account& account, Client& client);
+  void span_lanes(const Write& write, const Account& account, Client& client);
+  // It must be valid. The two rows are guesses, or null.
+  void keep_alive(const KeepAlive& request, const Policy& policy, const Client* client,
+                  const SeatGroup* group);
+  void read(const Request& read, ByteView name, bool may_repeat);
+  void send(ByteView reply, bool is_hashed);
+
+  // Brings the lanes to rest. The second also finishes all that they have been given.
+  void pause();
+  void settle() {
+    if (!is_settled()) finish_all();
+  }
+
+  [[nodiscard]] std::size_t seats_visited() const { return seats_visited_; }  // In the last batch.
+  [[nodiscard]] SideTotals side_totals() const;  // They may be a few slots old.
+
+ private:
+  struct Step {
+    LaneNumber lane = kHomeLane;  // Whose outbox has the reply.
+    Merger::Use use;
+  };
+  struct alignas(kCacheLine) Share {
+    std::vector<Task> tasks;
+    std::vector<SeatVisit> visits;
+    alignas(kCacheLine) Outbox outbox;
+  };
+  struct Run {
+    std::array<Share, kLanes> shares;
+    std::vector<Step> steps;
+    std::optional<SpanningTask> last;  // It follows the others.
+  };
+
+  [[nodiscard]] bool is_settled() const { return running_ == nullptr && open_->steps.empty(); }
+  template <class AnyTask>
+  void dispatch(LaneNumber lane, AnyTask&& task, const auto& use);
+  void run_now(const auto& use, const auto& run);
+  void write_after_counting(LaneNumber lane, WriteTask& task, const Merger::Store& use);
+  void visit_seats(SeatGroup& group, const Policy& policy, const KeepAlive& request);
+  void wait_for_crew();
+  void divert_side_lanes(Outbox* outbox);
+  void resume_request();
+  void finish_all();
+  void hand_over();
+  void merge(Run& run);
+  [[nodiscard]] SideTotals count_sides() const;
+
+  State& state_;
+  Crew* crew_;
+  std::function<void()> at_rest_;
+  Merger merger_;
+  nopaxos::OutputSink* out_ = nullptr;  // These four are of the present batch.
+  const nopaxos::Request* request_ = nullptr;
+  bool defers_ = false;
+  std::size_t seats_visited_ = 0;
+  Bytes reply_;
+  std::array<Run, 2> runs_;
+  Run* open_ = runs_.data();
+  std::vector<SeatVisit> visits_;  // Of the present KeepAlive.
+  SideTotals before_running_;
+  alignas(kCacheLine) Run* running_ = nullptr;  // The crew has this one, and reads these three.
+  std::array<Lane*, kLanes> lanes_{};
+  Crew::Work work_;
+};
+
+}  // namespace tidelock::leases

@@ -1,0 +1,141 @@
+#include "leases/machine/lane.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "leases/encode_result.h"
+#include "wire/codec.h"
+
+namespace tidelock::leases {
+namespace {
+
+constexpr std::size_t kAlarmStepsPerBatch = 8;
+constexpr std::size_t kGangStepsPerBatch = 2;
+constexpr std::size_t kExpiriesPerToken = 2;  // So dead rows cannot pile up.
+constexpr std::size_t kTasksLookedAhead = 48;
+
+}  // namespace
+
+// The side lanes share one lane's pace.
+ByteView Lane::run(const OpenTask& task) {
+  now = task.now;
+  out_ = task.out;
+  witness.set_date(task.date);
+  repeated_.clear();
+  const auto paced = [&](Duration beat) {
+    const Stride stride{task.before, now};
+    return number_ == kHomeLane ? stride.beats(beat) : stride.beats(kSideLanes * beat);
+  };
+  const bool time_left = lines.answer_alarms(kAlarmStepsPerBatch + paced(kAlarmBeat));
+  const std::size_t expiries =
+      lines.version() == nopaxos::kVersion1 ? paced(kVersion1ExpiryBeat) : paced(kExpiryBeat);
+  // Each request can leave one more run of rows to be searched in vain.
+  lines.sweep(kExpiriesPerToken + (time_left ? expiries : 0),
+              1 + task.requests + paced(kSearchBeat));
+  if (number_ == kHomeLane) registrar.work_on_gangs(kGangStepsPerBatch + paced(kGangBeat));
+  count_tokens_from(registrar.revision());
+  issued_ = 0;
+  return {};
+}
+
+ByteView Lane::run(const SeatTask& task) {
+  repeated_.clear();
+  return keeper_.visit(task.who, task.visits());
+}
+
+ByteView Lane::run(const ReadTask& task) {
+  const ByteView body = task.request->body;
+  if (const ByteView again = repeated_.find(body); !again.empty()) return again;
+  if (task.decoded == nullptr) check(wire::decode_into(body, read_), "the router has decoded it");
+  const Request& request = task.decoded != nullptr ? *task.decoded : read_;
+  if (const auto* get = std::get_if<Get>(&request)) {
+    encode_answer(*get, claims, now, reply_);
+  } else if (const auto* inspect = std::get_if<Inspect>(&request)) {
+    encode_answer(*inspect, claims, witness, now, reply_);
+  } else {
+    encode_result(read(std::get<Validate>(request), claims, now), reply_);
+  }
+  if (task.may_repeat) repeated_.note(body, request, reply_, claims);
+  return reply_;
+}
+
+ByteView Lane::run(CloseTask /*task*/) {
+  count_tokens_from(registrar.revision());
+  // More claims go than come, however many steps each takes, or the high rows would never be swept.
+  lines.sweep(kExpiriesPerToken * issued_, issued_, issued_ + (issued_ + 3) / 4);
+  // Seats that were renewed leave their rows to be searched in vain too.
+  if (const std::size_t renewed = keeper_.take_renewed(); renewed > 0) {
+    lines.sweep(kExpiriesPerToken, (renewed + ExpiryIndex::kRun - 1) / ExpiryIndex::kRun);
+  }
+  out_ = nullptr;
+  return take_notices();
+}
+
+ByteView Lane::run(PatrolTask task) {
+  registrar.skip_reservations_of_ended_keys(task.steps);
+  return take_notices();
+}
+
+ByteView Lane::take_notices() {
+  repeated_.clear();
+  reply_.clear();
+  wire::put(reply_, claims.waiters());
+  for (const auto& [connection, notice] : lines.wakeups()) {
+    wire::put(reply_, SentNotice{connection, wire::encode(notice)});
+  }
+  lines.wakeups().clear();
+  return reply_;
+}
+
+void Lane::run(std::span<Task> tasks, Outbox& outbox) {
+  const auto run_one = [&]<class Kind>(const Kind& task) {
+    if constexpr (requires { task.request; }) {
+      if (out_ != nullptr) out_->begin_request(*task.request);
+    } else if constexpr (requires { task.out; }) {
+      task.out->end_requests();
+    } else {
+      out_->end_requests();
+    }
+    outbox.add_reply(run(task));
+  };
+  for (std::size_t at = 0; at < tasks.size_bytes(); at += kCacheLine)  // Another core wrote them.
+    prefetch_line_to_write(tasks.data(), at);
+  changes.divert_to(&outbox);
+  while (!tasks.empty()) {
+    const std::size_t parts = 1 + (tasks.size() - 1) / kTasksLookedAhead;
+    const std::span some = tasks.first((tasks.size() + parts - 1) / parts);
+    look_ahead(some);
+    for (const Task& task : some) std::visit(run_one, task);
+    tasks = tasks.subspan(some.size());
+  }
+  changes.divert_to(nullptr);
+}
+
+void Lane::look_ahead(std::span<Task> tasks) {
+  using Need = ClaimLookahead::Need;
+  const Overloaded note{
+      [&](WriteTask& write) {
+        lookahead_.note(number_, write.operation);
+        if (write.operation.may_issue_token()) lookahead_.note_new_claim(number_, write.token);
+        if (write.operation.kind != ShortOperation::Kind::kAcquire) return;
+        burst_.add_line(write.operation.name.data());
+        burst_.add_line(write.operation.value.data() + write.operation.value.size());
+      },
+      [&](const SeatTask& seats) {
+        if (seats.count > kFewSeats) return;
+        for (const SeatVisit& visit : seats.visits())
+          lookahead_.note(number_, visit.token, visit.hears ? Need::kLine : Need::kDeadline);
+      },
+      [&](const ReadTask& read) { lookahead_.note_name(number_, read.hash); },
+      [](const OpenTask&) {},
+      [](const CloseTask&) {},
+  };
+  for (const Task& task : tasks) {
+    if (const auto* seats = std::get_if<SeatTask>(&task)) prefetch_line(seats->visits().data());
+  }
+  for (Task& task : tasks) std::visit(note, task);
+  lookahead_.fetch_all();
+}
+
+}  // namespace tidelock::leases

@@ -1,0 +1,29 @@
+#include "leases/machine/spanning.h"
+
+#include "leases/encode_result.h"
+
+namespace tidelock::leases {
+
+ByteView SpanningTask::run(const Lanes& lanes, const Holdings& elsewhere, Bytes& out) const {
+  const auto lane_of = [&](std::size_t member) -> Lane& {
+    return lanes[ClaimTables::side_of(tokens[member])];
+  };
+  for (std::size_t member = 0; member < tokens.size(); ++member) {
+    lane_of(member).forget_reads();
+    lane_of(member).lines.begin_request();
+  }
+  const Applicant who{caller, client, account->policy.quota, elsewhere};
+  const auto grant = [&](std::size_t member, absl::FunctionRef<Token()> issue) {
+    Lane& lane = lane_of(member);
+    const Witness::Acting acting(lane.witness, who.principal(), host);
+    lane.count_tokens_from({tokens[member].value - 1});
+    return issue();
+  };
+  const auto registrar_of = [&](std::size_t member) -> Registrar& {
+    return lane_of(member).registrar;
+  };
+  encode_result(registrar_of(0).acquire_all(who, request, registrar_of, grant), out);
+  return out;
+}
+
+}  // namespace tidelock::leases

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "leases/machine/lanes.h"
+
+namespace tidelock::leases {
+
+// An AcquireAll of names in the side lanes, which the client table has let through. It needs those
+// lanes at rest, but nothing of the router's, so it can run between two runs.
+struct SpanningTask {
+  AcquireAll request;
+  ClientId client;
+  nopaxos::Caller caller;
+  const Account* account = nullptr;
+  PackedHost host{};
+  absl::InlinedVector<Token, kMaxMembers> tokens{};  // Set aside for its members, in their lanes.
+
+  [[nodiscard]] LaneNumber first_lane() const { return ClaimTables::side_of(tokens.front()); }
+  // Replaces `out` with its encoded Result. `elsewhere` is beside its first lane.
+  ByteView run(const Lanes& lanes, const Holdings& elsewhere, Bytes& out) const;
+};
+
+}  // namespace tidelock::leases

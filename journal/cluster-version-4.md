@@ -10,7 +10,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | Results by place, several slots to a datagram, with no padding | built |
 | Disk format 14, backup format 10, and a mark in new keys | built. The files' layouts are those of version 3. |
 | The journal is not compressed | built |
-| Lanes by name | to come. Tokens may then differ by larger steps. |
+| [Lanes by name](lanes.md), and their two records in a snapshot | built |
 | One bit of doubt in each batch | to come. The batch's mark has seven free bits. |
 | Permanent records, committed in parts | to come. A part is an ordinary request. |
 | Compact `Forward`s and `Answers` | designed below. They need no cluster version. |

@@ -23,7 +23,7 @@ leases::Result Chronicle::read(const leases::Request& request) {
 }
 
 void Chronicle::catch_up() {
-  if (!reference_) reference_.emplace(limits_, /*fingerprints=*/false);
+  if (!reference_) reference_.emplace(plan_, /*fingerprints=*/false);
   while (reference_->end() < logs_.saved().end()) {
     reference_->execute(logs_.saved(reference_->end().next()).entry);
     note_slot();

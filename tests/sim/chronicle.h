@@ -15,8 +15,8 @@ namespace tidelock::sim {
 // streams and mirrors show. It learns the changes from plain Watch reads, which the Annals judge.
 class Chronicle {
  public:
-  Chronicle(const leases::Limits& limits, const LogTree& logs, Probes& probes)
-      : limits_(limits), logs_(logs), probes_(probes) {}
+  Chronicle(const Plan& plan, const LogTree& logs, Probes& probes)
+      : plan_(plan), logs_(logs), probes_(probes) {}
 
   // Returns the slot of the last change that the piece shows.
   nopaxos::Slot on_changes(const leases::ReadRange& range, const leases::Piece& piece);
@@ -33,7 +33,7 @@ class Chronicle {
   void note_holders(const Bytes& prefix);
   [[nodiscard]] leases::Result read(const leases::Request& request);
 
-  leases::Limits limits_;
+  const Plan& plan_;
   const LogTree& logs_;
   Probes& probes_;
   std::optional<Reference> reference_;  // Until it is needed, it costs nothing.

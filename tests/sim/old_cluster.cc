@@ -10,7 +10,8 @@ constexpr std::uint64_t kOldLeases = 12;
 // Runs the log as it grows, to learn the client's id and the tokens.
 class OldLog {
  public:
-  explicit OldLog(const leases::Limits& limits) : reference_(limits, /*fingerprints=*/false) {}
+  explicit OldLog(const leases::Limits& limits)
+      : reference_(Plan{.limits = limits}, /*fingerprints=*/false) {}
 
   const Reference::Step& append(const nopaxos::Entry& entry) {
     entries.push_back({tip().extended_by(entry), entry});

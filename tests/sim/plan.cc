@@ -134,7 +134,8 @@ Plan Plan::draw(std::uint64_t seed) {
       .disks_version = draw_disks_version(random),
       .execution = {.depth = random.one_of<std::size_t>({2, 16, ExecutionPlan().depth}),
                     .thread_share = random.one_of({0.0, 0.3, 1.0}),
-                    .thread_delay = random.spread(10us, 3ms)},
+                    .thread_delay = random.spread(10us, 3ms),
+                    .spread_from = random.one_of<std::size_t>({0, 2, ExecutionPlan().spread_from})},
   };
 }
 

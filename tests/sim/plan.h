@@ -8,7 +8,7 @@
 #include <set>
 #include <string>
 
-#include "leases/limits.h"
+#include "leases/machine/lease_machine.h"
 #include "nopaxos/execution_stage.h"
 #include "nopaxos/settings.h"
 #include "protocol/cluster_config.h"
@@ -41,6 +41,7 @@ struct ExecutionPlan {
   std::size_t depth = nopaxos::ExecutionStage::kUsualDepth;
   double thread_share = 0;  // The odds that the loop leaves the waiting jobs to the thread,
   Duration thread_delay{};  // which then takes up to this long over every few jobs.
+  std::size_t spread_from = leases::LaneSettings().spread_from;
 };
 
 struct Scenario;

@@ -6,6 +6,7 @@
 #include "leases/machine/lease_machine.h"
 #include "leases/operations.h"
 #include "protocol/entry.h"
+#include "sim/plan.h"
 
 namespace tidelock::sim {
 
@@ -33,7 +34,7 @@ class Reference : private nopaxos::OutputSink {
     std::optional<std::uint64_t> fingerprint;  // Of a large state, only now and then.
   };
 
-  explicit Reference(const leases::Limits& limits, bool fingerprints = true);
+  explicit Reference(const Plan& plan, bool fingerprints = true);
 
   const Step& execute(const nopaxos::Entry& entry);
   // What a read gives after the last slot.

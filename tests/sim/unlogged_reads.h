@@ -16,8 +16,8 @@ namespace tidelock::sim {
 // older than the end of the saved log, so it is rebuilt by a replay of its own.
 class UnloggedReads {
  public:
-  UnloggedReads(const leases::Limits& limits, const LogTree& logs, const Annals& annals)
-      : limits_(limits), logs_(logs), annals_(annals) {}
+  UnloggedReads(const Plan& plan, const LogTree& logs, const Annals& annals)
+      : plan_(plan), logs_(logs), annals_(annals) {}
 
   void on_batch(const nopaxos::ReadBatch& batch);
   void on_results(const nopaxos::ReadResults& results);
@@ -27,8 +27,8 @@ class UnloggedReads {
 
  private:
   struct Replay {
-    Replay(const leases::Limits& limits, const Annals& annals)
-        : reference(limits, /*fingerprints=*/false), annals(annals.rewound()) {}
+    Replay(const Plan& plan, const Annals& annals)
+        : reference(plan, /*fingerprints=*/false), annals(annals.rewound()) {}
 
     Reference reference;
     Annals annals;
@@ -37,7 +37,7 @@ class UnloggedReads {
 
   Replay& replay_to(nopaxos::Slot slot);
 
-  const leases::Limits& limits_;
+  const Plan& plan_;
   const LogTree& logs_;
   const Annals& annals_;
   std::list<Replay> replays_;  // The one that has got furthest is first.

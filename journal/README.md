@@ -56,6 +56,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [sequencer-threads](sequencer-threads.md): one thread that stamps, and doors that talk to clients.
 - [edge-at-millions](edge-at-millions.md): the roofline of the sequencer and the frontends, and what each change gained toward it.
 - [frontend-threads](frontend-threads.md): as many threads as the load needs, and which of them spin, sleep or doze.
+- [cpu-outside-execution](cpu-outside-execution.md): the rooflines of the loops and the frontends in a real mix; shared frontends, and the holes in a replica's heap.
 - [windows-follow-the-rate](windows-follow-the-rate.md): one factor for every window, from what the group has just answered.
 - [shares-follow-the-latency](shares-follow-the-latency.md): a slow spell throttled the gateways, and their backlog made it last.
 - [parity-for-stamps](parity-for-stamps.md): where a call waits in `region`; parity and shorter rounds both lost.

@@ -36,7 +36,7 @@ and the library's spacing, and hardly from the rate. The cost of an operation th
 | Rows that turn into library clients at the first trouble | Not built. The library would have to import an identity with its open writes, and a fault would bring the old cost back just when it hurts |
 | **Rows in place of `Actor`, `Client`, `Acquirer`, `Holding`, `Group` and `Recorder`** | Chosen |
 
-Sealing, certificates, pacing, retries, the search for a frontend and the turns of `Admission` are the library's, as are the formulas for belief and for the time of a renewal.
+Sealing, certificates, pacing, retries, the search for a frontend and the turns of `Admission` (now in `bench/turns`) are the library's, as are the formulas for belief and for the time of a renewal.
 `Roster` repeats the rest: write numbers, batches, urgency, `Resolve`, registering again, and keep-alives. **That is the price: some 1,200 lines that must follow the client's rules when those change.**
 A tenth of each socket's members stay on the library, and the result has both kinds' figures, so a difference shows.
 

@@ -13,7 +13,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | [Lanes by name](lanes.md), and their two records in a snapshot | built |
 | One bit of doubt in each batch | to come. The batch's mark has seven free bits. |
 | Permanent records, committed in parts | to come. A part is an ordinary request. |
-| Compact `Forward`s and `Answers` | designed below. They need no cluster version. |
+| Compact `Forward`s and `Answers` | [built](#the-proxies-link). They store nothing, but wait for the version as any new message does. |
 | Messages in pieces, for a small MTU | decided below. It needs no format of the log. |
 
 ## The problem

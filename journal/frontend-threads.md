@@ -46,7 +46,7 @@ hardly ever sleep. The naps are in commit 2f0ca179.
 
 ## What was kept
 
-So busy threads spin again, but there are as few as will carry the load: they are merged below 80% and split above 85%.
+So busy threads spin again, but there are as few as will carry the load: they are merged below 80% and split above 85%. They have since come to [share frontends](cpu-outside-execution.md#frontends-share-their-threads).
 
 These are the same short runs of `peak-loss`. "Before" is 3640c1ca. "After" is 936ad7ee with later changes to the replicas, the clients and the bench, so the rows do not isolate this design.
 

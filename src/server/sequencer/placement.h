@@ -25,7 +25,7 @@ struct Crew {
 //
 // It lays the frontends' loads end to end, and cuts that line into equal pieces, one for each
 // thread. Two threads that spin share the frontend on their cut. Sleeping ones would both be woken
-// for it, so then it goes to one of them. See journal/frontend-threads.md.
+// for it, so then it goes to one of them. See journal/cpu-outside-execution.md.
 class Placement {
  public:
   // The time that each frontend, and each thread, has ever worked.

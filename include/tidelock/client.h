@@ -16,6 +16,7 @@
 #include "tidelock/election.h"
 #include "tidelock/lease.h"
 #include "tidelock/mirror.h"
+#include "tidelock/records.h"
 #include "tidelock/watch.h"
 
 namespace tidelock {
@@ -109,6 +110,9 @@ class Client {
   Pending<Watch> watch(std::string prefix, WatchOptions options = {});
   // Keeps a copy of their holders. It ends once the copy is loaded.
   Pending<Mirror> mirror(std::string prefix);
+
+  // Permanent records. It sends nothing, so a call on the Space tells whether that exists.
+  [[nodiscard]] Space space(std::string name) { return {engine_, std::move(name)}; }
 
   // An election is an exclusive lease on `name`, and its candidates are those who wait for it.
   Pending<Leadership> campaign(std::string name, CampaignOptions options = {});

@@ -37,6 +37,7 @@ struct Failure {
     kStaleGrant,
 
     kConditionFailed,  // The lease that `if_held` names has ended. Nothing was done.
+    kConflict,         // A record is not as `if_revision` or a guard says. Nothing was done.
   };
 
   Code code = Code::kUnknown;

@@ -70,6 +70,7 @@ tidelock_status status_of(const Failure& failure) {
     case kStaleGrant:
       return TIDELOCK_STALE_GRANT;
     case kConditionFailed:
+    case kConflict:
       return TIDELOCK_CONDITION_FAILED;
     case kUnknown:
       break;

@@ -83,6 +83,8 @@ std::pair<const char*, Exit> name_and_exit(Failure::Code code) {
       return {"history_gone", Exit::kRefused};
     case kConditionFailed:
       return {"condition_failed", Exit::kRefused};
+    case kConflict:
+      return {"conflict", Exit::kRefused};
     case kInvalid:
       return {"invalid", Exit::kError};
     case kDenied:

@@ -40,6 +40,8 @@ std::size_t work_of_write(const Operation& operation) {
             const auto* add = std::get_if<GangStep::Add>(&step.step);
             return 2 + (add != nullptr ? std::min(add->names.size() / 3, kMaxPartNames) / 2 : 0);
           },
+          // Its space's rate bounds the rest, which the request does not show.
+          [](const RecordWrite&) -> std::size_t { return 2; },
           [](const Revoke&) -> std::size_t { return 48; },
           [](const ClearLine&) -> std::size_t { return 16; },
           [](const Administer&) -> std::size_t { return 8; },
@@ -53,6 +55,11 @@ std::size_t work_of_keep_alive(const KeepAlive& request) {
   const auto seats = [](const SeatMask& mask) { return std::min(count_seats(mask), kSeats); };
   return 1 + seats(request.leases) / 32 + seats(request.places) / 8 +
          std::min(request.joins.size(), kMaxJoins) / 8;
+}
+
+std::size_t work_of_read(const RecordRead& read) {
+  const auto* list = std::get_if<RecordRead::List>(&read.query);
+  return list != nullptr && !list->keys.prefix ? 2 : 8;
 }
 
 }  // namespace
@@ -69,6 +76,7 @@ std::size_t work_of(const Request& request) {
                         [](const ListActions&) -> std::size_t { return 10; },
                         [](const ListOlderActions&) -> std::size_t { return 10; },
                         [](const ReadGang&) -> std::size_t { return 8; },
+                        [](const RecordRead& read) { return work_of_read(read); },
                         [](const List&) -> std::size_t { return 16; },
                         [](const Watch&) -> std::size_t { return 10; },
                         [](const ReadRange& range) -> std::size_t {

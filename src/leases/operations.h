@@ -271,7 +271,8 @@ using Result =
                  NotExecuted, Registered, Farewell, Lease, Page, Validity, Failed, Principal,
                  Principals, Changes, HistoryGone, LineCleared, WaitLeft, Recorded, KeyRefused,
                  KeptAlive, HandedOff, Adopted, AdoptionPending, ValueSet, CordonState, Piece,
-                 Inspected, Actions, GangState, GangPage>;
+                 Inspected, Actions, GangState, GangPage, Committed, GuardFailed, CommitDeferred,
+                 PartStaged, RecordSlice, Spaces>;
 
 // Notices.
 

@@ -66,9 +66,9 @@ inline constexpr std::string_view kDefaultPrincipal = "default";
 
 // Each includes the ones before it.
 enum class Right : std::uint8_t {
-  kRead,   // Get, List and Validate.
+  kRead,   // Get, List and Validate, and reading the records of a space of that name.
   kHold,   // Acquire, and all that is done with a handle.
-  kAdmin,  // Revoke, ClearLine, Cordon, Uncordon and Preempt.
+  kAdmin,  // Revoke, ClearLine, Cordon, Uncordon and Preempt, and writing those records.
   kLast = kAdmin
 };
 

@@ -13,6 +13,7 @@
 #include "leases/actor.h"
 #include "leases/limits.h"
 #include "leases/principal.h"
+#include "leases/record_operations.h"
 #include "leases/seats.h"
 #include "protocol/entry.h"
 
@@ -225,7 +226,7 @@ struct GangStep {
 
 using LeaseOperation =
     std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem, Revoke, ClearLine,
-                 HandOff, Adopt, SetValue, Cordon, Uncordon, Preempt, GangStep>;
+                 HandOff, Adopt, SetValue, Cordon, Uncordon, Preempt, GangStep, RecordWrite>;
 
 struct Condition {  // Met when a Validate would say that the token is current.
   Bytes name;
@@ -261,7 +262,8 @@ inline constexpr Nonce kNoSalt{};
 //
 // With a key it is Recorded or KeyRefused, and the operation runs only if the key is new. But while
 // the recorded result is Queued, a Confirm or a Release of that place runs too, and replaces it.
-// So does an acquire with a wait, while the result is that the cluster grants nothing yet.
+// So does an acquire with a wait, while the result is that the cluster grants nothing yet, and a
+// commit while the result is CommitDeferred.
 //
 // From cluster version 3 on, the acquire also runs again if its place has ended and its wait has
 // not. A Confirm with kNoSalt asks to be told of that: it then fails as kGone, and records nothing.
@@ -272,9 +274,10 @@ struct Relay {
   Bytes host{};                        // The caller's IP address, as in an Actor.
 };
 
-using Operation = std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem,
-                               Revoke, Resolve, Administer, ClearLine, ShortenWait, Relay, HandOff,
-                               Adopt, SetValue, Cordon, Uncordon, Preempt, Conditional, GangStep>;
+using Operation =
+    std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem, Revoke, Resolve,
+                 Administer, ClearLine, ShortenWait, Relay, HandOff, Adopt, SetValue, Cordon,
+                 Uncordon, Preempt, Conditional, GangStep, RecordWrite>;
 
 // Requests.
 
@@ -400,6 +403,6 @@ struct ReadRange {
 
 using Request = std::variant<Write, Register, Goodbye, Get, List, Validate, ListPrincipals, Watch,
                              RegisterHolder, KeepAlive, ReadRange, RegisterFrom, Inspect,
-                             ListActions, ReadGang, ListOlderActions>;
+                             ListActions, ReadGang, ListOlderActions, RecordRead>;
 
 }  // namespace tidelock::leases

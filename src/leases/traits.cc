@@ -32,6 +32,7 @@ struct TraitsOf {
   Traits operator()(const ClearLine&) const { return {}; }
   Traits operator()(const Cordon&) const { return {}; }
   Traits operator()(const Uncordon&) const { return {}; }
+  Traits operator()(const RecordWrite&) const { return {}; }
   Traits operator()(const Resolve&) const { return {}; }
   Traits operator()(const Administer&) const { return {}; }
   Traits operator()(const ShortenWait&) const { return {}; }

@@ -8,6 +8,7 @@
 #include "base/overloaded.h"
 #include "base/short_bytes.h"
 #include "leases/gang_names.h"
+#include "leases/record_validation.h"
 #include "leases/relay.h"
 #include "leases/streams.h"
 #include "wire/codec.h"
@@ -206,6 +207,7 @@ Problem find_problem(const Operation& operation, const Limits& limits) {
           },
           [](const Uncordon& uncordon) { return in_name(uncordon.name); },
           [&](const GangStep& step) { return in_gang_step(step, limits); },
+          [](const RecordWrite& write) { return find_problem_in(write); },
           [](const Revoke& revoke) { return in_name(revoke.name); },
           [](const ClearLine& clear) { return in_name(clear.name); },
           [](const ShortenWait& shorten) { return in_ttl(shorten.longest_ttl, kWidestLimits); },
@@ -229,6 +231,7 @@ Problem find_problem(const Request& request, const Limits& limits) {
           [](const RegisterFrom& hello) { return in_host(hello.host); },
           [](const Inspect& inspect) { return in_name(inspect.get.name); },
           [](const ReadGang& read) { return in_name(read.name); },
+          [](const RecordRead& read) { return find_problem_in(read); },
           [](const Get& get) { return in_name(get.name); },
           [](const Validate& validate) { return in_name(validate.name); },
           [](const Watch& watch) { return in_size("prefix", watch.prefix, kMaxName); },

@@ -12,7 +12,7 @@ using nopaxos::ClusterVersion;
 
 struct Alternatives {  // How many a variant has at each released version.
   std::size_t at_version_1 = 0;
-  std::size_t at_version_2 = 0;
+  std::size_t at_version_2 = 0;  // Version 3 has no more.
 };
 
 constexpr Alternatives kRequests{9, 15};
@@ -24,7 +24,7 @@ constexpr Alternatives kGangSteps{0, 4};
 // Finds the newest alternative in a request, at any depth.
 struct Newest {
   static ClusterVersion in(const auto& variant, Alternatives known) {
-    if (variant.index() >= known.at_version_2) return nopaxos::kVersion3;
+    if (variant.index() >= known.at_version_2) return nopaxos::kVersion4;
     return std::max(variant.index() < known.at_version_1 ? nopaxos::kVersion1 : nopaxos::kVersion2,
                     std::visit(Newest{}, variant));
   }
@@ -53,7 +53,7 @@ ClusterVersion version_needed(const Request& request) { return Newest::in(reques
 
 bool decode_request(ByteView bytes, ClusterVersion version, Request& request) {
   return wire::decode_into(bytes, request) &&
-         (version >= nopaxos::kVersion3 || version_needed(request) < nopaxos::kVersion3);
+         (version >= nopaxos::kVersion4 || version_needed(request) < nopaxos::kVersion4);
 }
 
 }  // namespace tidelock::leases

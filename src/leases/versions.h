@@ -17,8 +17,8 @@ namespace tidelock::leases {
 [[nodiscard]] nopaxos::ClusterVersion version_needed(const Operation& operation);
 [[nodiscard]] nopaxos::ClusterVersion version_needed(const Request& request);
 
-// Decodes a logged request. Below version 3, one that needs it is malformed, as it is for release
-// 0.3.0: replicas compare a hash of their answers to all the writes that they could decode.
+// Decodes a logged request. Below version 4, one that needs it is malformed, as it is for release
+// 0.4.0: replicas compare a hash of their answers to all the writes that they could decode.
 [[nodiscard]] bool decode_request(ByteView bytes, nopaxos::ClusterVersion version,
                                   Request& request);
 

@@ -14,7 +14,7 @@ namespace tidelock::nopaxos {
 
 // Whether a request changes nothing, by its first byte. The state machine asserts these tags.
 constexpr bool is_read_tag(std::size_t tag) {
-  return (tag >= 3 && tag <= 7) || tag == 10 || (tag >= 12 && tag <= 15);
+  return (tag >= 3 && tag <= 7) || tag == 10 || (tag >= 12 && tag <= 16);
 }
 constexpr bool is_read(ByteView body) {
   return !body.empty() && is_read_tag(static_cast<std::uint8_t>(body.front()));

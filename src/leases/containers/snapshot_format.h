@@ -22,6 +22,7 @@
 //   kWitness         a WitnessState; only from cluster version 2 on
 //   kSideShape       the number of a table in State::each_side_table(), and its TableShape
 //   kSideRow         a Position, such a number, and a row of that table; after its shape
+//   kRecordStore     see records/rows.h; only from cluster version 4 on
 //   kCountedAccount  a Position and a CountedAccount; only in backups of format 6
 //
 // The others come in any order. Every index is rebuilt from them.
@@ -57,7 +58,8 @@ enum class RecordKind : std::uint8_t {
   kSideShape,
   kSideRow,
   kWaitsReceipt,
-  kLast = kWaitsReceipt
+  kRecordStore,
+  kLast = kRecordStore
 };
 
 using Position = std::uint32_t;  // Of a row in its table.

@@ -149,6 +149,16 @@ void note_action(State& state, const Operation& operation, const Result& result)
     const auto* cleared = std::get_if<LineCleared>(&result);
     if (cleared == nullptr || cleared->removed == 0) return;
     record("revoke", clear->name, "waiters", cleared->removed);
+  } else if (const auto* write = std::get_if<RecordWrite>(&operation)) {
+    if (!write->manages_space()) return;
+    const SpaceQuota& quota = std::get<Spaces>(result).spaces.front().quota;
+    Details details;
+    details.add("max_bytes", quota.bytes);
+    details.add("rate", quota.rate);
+    const char* kind = std::holds_alternative<RecordWrite::Add>(write->step)   ? "add-space"
+                       : std::holds_alternative<RecordWrite::Set>(write->step) ? "set-space"
+                                                                               : "remove-space";
+    state.actions.record(kind, write->space, details.text(), state.witness.actor());
   } else if (const auto* shorten = std::get_if<ShortenWait>(&operation)) {
     if (!std::holds_alternative<WaitLeft>(result)) return;
     record("shorten-wait", {}, "longest_ttl", shorten->longest_ttl);
@@ -193,7 +203,7 @@ Result run_witnessed(State& state, PrincipalId principal, const Write& write,
   Result result = apply();
   if (std::holds_alternative<Revoked>(result) || std::holds_alternative<LineCleared>(result) ||
       std::holds_alternative<Principal>(result) || std::holds_alternative<WaitLeft>(result) ||
-      as<Preempt>(operation) != nullptr) {
+      std::holds_alternative<Spaces>(result) || as<Preempt>(operation) != nullptr) {
     note_action(state, unwrap(operation), result);
   }
   return result;

@@ -60,9 +60,7 @@ std::optional<Failed> Registrar::refuse_unless(const Condition& condition,
     const Claim* place = find_live(confirm->place);
     if (place != nullptr && !place->granted()) release({confirm->place});
   }
-  return Failed{Failed::Reason::kConditionFailed,
-                fmt::format("nothing was done: the token {} does not hold \"{}\"",
-                            condition.token.value, condition.name)};
+  return not_held(condition);
 }
 
 }  // namespace tidelock::leases

@@ -59,6 +59,7 @@ struct Guard {
                   fmt::format("the principal {} has no right to read some members of that gang",
                               account.name)};
   }
+  Denial operator()(const RecordRead& read) const { return need(Right::kRead, read.space); }
   Denial operator()(const ListActions&) const { return need(Right::kRead, ""); }
   Denial operator()(const ListOlderActions&) const { return need(Right::kRead, ""); }
   Denial operator()(const ListPrincipals&) const { return need_cluster_key(); }
@@ -96,6 +97,9 @@ struct Guard {
   Denial operator()(const Cordon& cordon) const { return need(Right::kAdmin, cordon.name); }
   Denial operator()(const Uncordon& lift) const { return need(Right::kAdmin, lift.name); }
   Denial operator()(const Preempt& ask) const { return need(Right::kAdmin, ask.acquire.name); }
+  Denial operator()(const RecordWrite& write) const {
+    return write.manages_space() ? need_cluster_key() : need(Right::kAdmin, write.space);
+  }
   Denial operator()(const Conditional& conditional) const {
     if (Denial denial = need(Right::kRead, conditional.condition.name)) return denial;
     return std::visit(*this, conditional.operation);

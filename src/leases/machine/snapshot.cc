@@ -65,6 +65,7 @@ void save(Bytes& out, State& state) {
     wire::put(out, side.rows().shape());
     return true;
   });
+  state.records.save_shapes(out);
   if (state.registrar.ended_ttl() == Millis{}) return;
   wire::put(out, RecordKind::kEndedTtl);
   wire::put(out, state.registrar.ended_ttl());
@@ -103,6 +104,7 @@ SnapshotWriter::SnapshotWriter(State& state)
   state_.receipts.forgotten().begin_snapshot(saved_);
   state_.groups.rows().begin_snapshot(saved_);
   each_side_rows(state_, [&](auto& rows) { rows.begin_snapshot(saved_); });
+  state_.records.begin_snapshot(saved_);
 }
 
 SnapshotWriter::~SnapshotWriter() {
@@ -113,6 +115,7 @@ SnapshotWriter::~SnapshotWriter() {
   state_.receipts.forgotten().end_snapshot();
   state_.groups.rows().end_snapshot();
   each_side_rows(state_, [](auto& rows) { rows.end_snapshot(); });
+  state_.records.end_snapshot();
 }
 
 void SnapshotWriter::set_aside() {
@@ -144,7 +147,8 @@ bool SnapshotWriter::write(Bytes& out) {
       state_.clients.rows().continue_snapshot() && state_.principals.rows().continue_snapshot() &&
       continue_history() && continue_bounds() && state_.receipts.rows().continue_snapshot() &&
       state_.receipts.forgotten().continue_snapshot() && state_.groups.rows().continue_snapshot() &&
-      state_.each_side_table([](auto& side) { return side.rows().continue_snapshot(); });
+      state_.each_side_table([](auto& side) { return side.rows().continue_snapshot(); }) &&
+      state_.records.continue_snapshot();
   hand_over();
   return done;
 }
@@ -219,7 +223,8 @@ std::size_t SnapshotReader::read_records(ByteView bytes) {
 bool SnapshotReader::finish() {
   digest();
   if (malformed_ || !unread_.empty() || !header_ || state_.history.newest() != header_->newest ||
-      bounds_read_ != runs_of(header_->claims) || !state_.principals.rows().finish_restore()) {
+      bounds_read_ != runs_of(header_->claims) || !state_.principals.rows().finish_restore() ||
+      !state_.records.finish_restore(header_->revision)) {
     return false;
   }
   if (skims_) {
@@ -250,6 +255,9 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   if (kind == RecordKind::kGroupShape) return read_group_shape(in);
   if (kind == RecordKind::kWitness) return read_witness(in);
   if (kind == RecordKind::kSideShape) return read_side_shape(in);
+  if (kind == RecordKind::kRecordStore) {  // A skim keeps these, for a successor.
+    return state_.config.version >= nopaxos::kVersion4 && state_.records.restore(in);
+  }
   Position position = 0;
   wire::get(in, position);
   if (kind == RecordKind::kSideRow) return read_side_row(position, in);
@@ -470,6 +478,10 @@ std::uint64_t fingerprint_of(State& state, absl::FunctionRef<RowRange(std::size_
   include_rows(state.receipts.forgotten());
   include_rows(state.groups.rows());
   each_side_rows(state, include_rows);
+  sum += state.records.fingerprint([&](std::size_t size) {
+    const auto [first, end] = choose(size);
+    return std::pair(first, end);
+  });
   const History& history = state.history;
   each_chosen(lead(history.newest(), history.forgotten()),
               [&](std::size_t age) { include(history, Revision{history.newest().value - age}); });

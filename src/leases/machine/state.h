@@ -9,6 +9,7 @@
 #include "leases/machine/keeper.h"
 #include "leases/machine/lines.h"
 #include "leases/machine/registrar.h"
+#include "leases/records/record_store.h"
 #include "leases/tables/action_log.h"
 #include "leases/tables/claim_table.h"
 #include "leases/tables/client_table.h"
@@ -62,7 +63,7 @@ struct State {
   // See dismantle.h.
   bool dismantle() {
     return claims.dismantle() && clients.dismantle() && history.dismantle() &&
-           receipts.dismantle() && groups.dismantle();
+           receipts.dismantle() && groups.dismantle() && records.dismantle();
   }
 
   nopaxos::ClusterConfig config;  // Its version decides which rules apply.
@@ -82,6 +83,7 @@ struct State {
   Registrar registrar{principals, witness, claims, history, lines, clock.now, limits};
   Keeper keeper{clients, groups, claims, lines, clock.now};
   Lookahead lookahead{clients, groups, claims};
+  RecordStore records{clock.now};
 };
 
 }  // namespace tidelock::leases

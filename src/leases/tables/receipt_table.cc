@@ -92,11 +92,12 @@ Result ReceiptTable::run_once(PrincipalId owner, const Quota& quota, const Relay
   return go_on(*found, relay, execute);
 }
 
-// Only a call that waits, in line or for the cluster to begin granting, has a further step.
+// Only a call that waits, in line, for the cluster to begin granting or to commit, has a further step.
 Result ReceiptTable::go_on(const Receipt& receipt, const Relay& relay, Execute execute) {
   const Result latest = wire::decode<Result>(receipt.result).value_or(NotExecuted{});
   const bool asks_anew = wait_of(relay.operation) > 0ms;
   if (asks_anew && is_pause(latest)) return begin(receipt, relay, execute);
+  if (std::holds_alternative<CommitDeferred>(latest)) return begin(receipt, relay, execute);
   if (const auto* queued = std::get_if<Queued>(&latest)) {
     const bool is_out_of_line = may_join_again(receipt, queued->place);
     if (asks_anew && is_out_of_line) return join_again(receipt, relay, execute);

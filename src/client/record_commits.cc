@@ -1,0 +1,103 @@
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "client/record_calls.h"
+#include "leases/record_validation.h"
+#include "leases/relay.h"
+#include "wire/codec.h"
+
+namespace tidelock::client {
+namespace {
+
+using leases::RecordWrite;
+
+constexpr Duration kLongestBackoff = 200ms;
+
+class CommitCall : public std::enable_shared_from_this<CommitCall> {
+ public:
+  CommitCall(RecordPort port, CommitRequest request, Instant now, ReplyHandler on_reply)
+      : port_(std::move(port)),
+        request_(std::move(request)),
+        on_reply_(std::move(on_reply)),
+        began_(now) {}
+
+  void stage(Instant now) {
+    const std::size_t room =
+        leases::kMaxCommitPart - (request_.condition ? request_.condition->name.size() : 0);
+    std::vector<ByteView> parts;
+    for (rest_ = request_.encoded; rest_.size() > room; rest_.remove_prefix(parts.back().size())) {
+      parts.push_back(rest_.substr(0, leases::kMaxCommitPart));
+    }
+    unanswered_ = parts_ = static_cast<std::uint8_t>(parts.size());
+    if (parts.empty()) return finish(now);
+    for (std::uint8_t index = 0; index < parts_; ++index) {
+      port_.write(
+          RecordWrite{request_.space,
+                      RecordWrite::Stage{request_.upload, index, Bytes(parts[index])}},
+          now, std::bind_front(&CommitCall::on_staged, shared_from_this()));
+    }
+  }
+
+ private:
+  void on_staged(const Reply& reply) {
+    if (!on_reply_) return;
+    if (reply.as<leases::PartStaged>() != nullptr) {
+      if (--unanswered_ == 0) finish(reply.ended);
+      return;
+    }
+    // Whatever became of the part, no Finish follows it.
+    const bool is_refusal = reply.as<leases::Failed>() != nullptr &&
+                            !reply.failed_as(leases::Failed::Reason::kUnknownClient);
+    end(is_refusal ? reply : not_executed(reply));
+  }
+
+  void finish(Instant now) {
+    const RecordWrite::Finish step{parts_ > 0 ? request_.upload : leases::UploadId{}, parts_,
+                                   Bytes(rest_)};
+    port_.write(on_condition(request_.condition, RecordWrite{request_.space, step}), now,
+                std::bind_front(&CommitCall::on_finished, shared_from_this()));
+  }
+
+  // The pause grows with the wait, or a crowd that is over the rate would fill the log.
+  void on_finished(const Reply& reply) {
+    const auto* deferred = reply.as<leases::CommitDeferred>();
+    if (deferred == nullptr) return end(reply);
+    const Duration backoff = std::min((reply.ended - began_) / 2, kLongestBackoff);
+    const Instant when = reply.ended + std::max<Duration>(deferred->pause, backoff);
+    if (when > began_ + port_.retry_for || port_.is_unwanted()) {
+      return end(deferred->lacks_parts ? not_executed(reply) : reply);
+    }
+    port_.at(when, std::bind_front(deferred->lacks_parts ? &CommitCall::stage : &CommitCall::finish,
+                                   shared_from_this()));
+  }
+
+  static Reply not_executed(const Reply& last) {
+    return {.outcome = Outcome::kNotExecuted, .ended = last.ended, .abandoned = last.abandoned};
+  }
+  void end(const Reply& reply) { std::exchange(on_reply_, {})(reply); }
+
+  RecordPort port_;
+  CommitRequest request_;
+  ReplyHandler on_reply_;  // Empty once the call has ended.
+  Instant began_;
+  ByteView rest_;
+  std::uint8_t parts_ = 0;
+  std::size_t unanswered_ = 0;
+};
+
+}  // namespace
+
+leases::Problem prepare_commit(const leases::Commit& commit, CommitRequest& request) {
+  request.encoded = wire::encode(commit);
+  const leases::Problem problem = find_problem(
+      on_condition(request.condition, RecordWrite{request.space}), leases::kWidestLimits);
+  return problem ? problem : find_problem_in(commit, request.encoded.size());
+}
+
+void commit(RecordPort port, CommitRequest request, Instant now, ReplyHandler on_reply) {
+  std::make_shared<CommitCall>(std::move(port), std::move(request), now, std::move(on_reply))
+      ->stage(now);
+}
+
+}  // namespace tidelock::client

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <optional>
+#include <tuple>
+#include <utility>
+
+#include "leases/containers/table.h"
+#include "leases/records/rows.h"
+
+namespace tidelock::leases {
+
+// The staged parts of commits that are too large for one request.
+class PartTable {
+ public:
+  void stage(PartRow part);  // It replaces any with the same index.
+  // The first `count` parts, joined; or nothing if one is missing.
+  [[nodiscard]] std::optional<Bytes> join(Position space, UploadId upload, unsigned count) const;
+  void remove(Position space, UploadId upload);
+  void remove_lapsed(LeaseTime now, std::size_t steps);
+
+  [[nodiscard]] std::size_t count_in(Position space) const;
+
+  [[nodiscard]] Table<PartRow>& rows() { return rows_; }
+  [[nodiscard]] const Table<PartRow>& rows() const { return rows_; }
+  [[nodiscard]] bool restore(Position position, PartRow part);
+  bool dismantle();
+
+ private:
+  using Id = std::tuple<Position, UploadId, std::uint8_t>;
+
+  bool index(const PartRow& part);
+  void remove(const PartRow& part);
+
+  Table<PartRow> rows_;
+  absl::btree_map<Id, const PartRow*> by_id_;
+  absl::btree_set<std::pair<LeaseTime, Position>> by_deadline_;
+  absl::btree_map<Position, std::size_t> counts_;  // For each space.
+};
+
+}  // namespace tidelock::leases

@@ -1,0 +1,207 @@
+// Spaces, reads and the history. Commits are in record_store_commits.cc.
+#include "leases/records/record_store.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "leases/failures.h"
+#include "leases/records/pages.h"
+
+namespace tidelock::leases {
+namespace {
+
+constexpr std::size_t kSpacesPerPage = 8;
+static_assert(kSpacesPerPage * (kMaxSpaceName + 60) < nopaxos::kMaxOutputBody);
+
+}  // namespace
+
+Result RecordStore::apply(const RecordWrite& write, const Condition* condition,
+                          const Leases& leases) {
+  if (condition != nullptr && !leases.is_met(*condition)) return not_held(*condition);
+  if (const auto* add = std::get_if<RecordWrite::Add>(&write.step)) {
+    return add_space(write.space, add->quota, leases);
+  }
+  const SpaceRow* space = find(write.space);
+  if (space == nullptr) return no_such_space(write.space);
+  const Overloaded cases{
+      [&](const RecordWrite::Finish& step) { return finish(*space, step, leases); },
+      [&](const RecordWrite::Stage& step) { return stage(*space, step); },
+      [&](const auto&) { return change_space(*space, write); },
+  };
+  return std::visit(cases, write.step);
+}
+
+Result RecordStore::read(const RecordRead& read) const {
+  const Overloaded cases{
+      [&](const RecordRead::Describe& query) -> Result { return describe(read.space, query.after); },
+      [&](const auto& query) -> Result {
+        const SpaceRow* space = find(read.space);
+        if (space == nullptr) return no_such_space(read.space);
+        return read_page(query, *space, index_of(*space));
+      },
+  };
+  return std::visit(cases, read.query);
+}
+
+const SpaceRow* RecordStore::find(ByteView name) const {
+  const auto found = by_name_.find(name);
+  return found != by_name_.end() && !found->second->removed ? found->second : nullptr;
+}
+
+SpaceIndex& RecordStore::index_at(Position space) {
+  if (space >= indexes_.size()) indexes_.resize(space + 1);
+  return indexes_[space];
+}
+
+bool RecordStore::index(const SpaceRow& space) {
+  index_at(spaces_.position_of(space));
+  return by_name_.try_emplace(space.name, &space).second;
+}
+
+SpaceInfo RecordStore::describe(const SpaceRow& space) const {
+  const SpaceIndex& index = index_of(space);
+  return {space.name,          space.quota,        space.revision,    space.floor,
+          index.live().size(), index.live_bytes(), index.kept_bytes()};
+}
+
+Spaces RecordStore::describe(ByteView prefix, ByteView after) const {
+  Spaces page;
+  for (auto next = by_name_.lower_bound(std::max(prefix, after));
+       next != by_name_.end() && next->first.starts_with(prefix) && !page.more; ++next) {
+    if (next->first == after || next->second->removed) continue;
+    page.more = page.spaces.size() == kSpacesPerPage;
+    if (!page.more) page.spaces.push_back(describe(*next->second));
+  }
+  return page;
+}
+
+// A space begins at a new token, so no revision of an earlier one of its name passes for its own.
+Result RecordStore::add_space(const Bytes& name, const SpaceQuota& quota, const Leases& leases) {
+  if (find(name) != nullptr) {
+    return Failed{Failed::Reason::kInvalid, fmt::format("the space {} exists already", name)};
+  }
+  const auto removed = by_name_.find(name);
+  if (removed == by_name_.end() && spaces_.size() >= kMaxSpaces) return full("spaces", kMaxSpaces);
+  const SpaceRow& space = removed != by_name_.end() ? *removed->second : spaces_.add({name});
+  index(space);
+  SpaceRow& edited = spaces_.edit(space);
+  edited.quota = quota;
+  edited.revision = edited.floor = leases.draw_token();
+  edited.paid_until = now_;
+  edited.removed = false;
+  sweep(space, 0);
+  return Spaces{{describe(space)}};
+}
+
+Result RecordStore::change_space(const SpaceRow& space, const RecordWrite& write) {
+  const SpaceIndex& index = index_of(space);
+  const auto invalid = [](std::string why) { return Failed{Failed::Reason::kInvalid, why}; };
+  if (const auto* compact = std::get_if<RecordWrite::Compact>(&write.step)) {
+    if (compact->floor > space.revision) return above_revision(compact->floor, space.revision);
+    spaces_.edit(space).floor = std::max(space.floor, compact->floor);
+  } else if (const auto* set = std::get_if<RecordWrite::Set>(&write.step)) {
+    if (set->bytes && *set->bytes / 2 < index.live_bytes()) {
+      return invalid(fmt::format("the space's records take {} bytes; its quota must be twice that",
+                                 index.live_bytes()));
+    }
+    SpaceRow& edited = spaces_.edit(space);
+    edited.quota = {set->bytes.value_or(space.quota.bytes), set->rate.value_or(space.quota.rate)};
+    edited.paid_until = now_;
+  } else {
+    if (!index.live().empty()) {
+      return invalid(fmt::format("the space has {} records; delete them first", index.live().size()));
+    }
+    SpaceRow& edited = spaces_.edit(space);
+    edited.floor = space.revision;
+    edited.removed = true;
+  }
+  Spaces changed{{describe(space)}};
+  sweep(space, 0);
+  return changed;
+}
+
+void RecordStore::tidy_now(std::size_t steps) {
+  parts_.remove_lapsed(now_, steps);
+  while (steps > 0 && !untidy_.empty()) steps = sweep(spaces_.known_at(*untidy_.begin()), steps);
+}
+
+bool RecordStore::is_untidy(const SpaceRow& space) const {
+  const SpaceIndex& index = index_of(space);
+  if (index.history().empty()) return space.removed && index.empty();
+  return index.history().begin()->first.first <= space.floor ||
+         index.kept_bytes() > space.quota.bytes;
+}
+
+// It must follow every change to a space, whose row it may remove.
+std::size_t RecordStore::sweep(const SpaceRow& space, std::size_t steps) {
+  const Position position = spaces_.position_of(space);
+  for (; is_untidy(space); --steps) {
+    if (steps == 0) {
+      untidy_.insert(position);
+      return 0;
+    }
+    if (index_of(space).history().empty()) {
+      by_name_.erase(space.name);
+      spaces_.remove(space);
+      break;
+    }
+    forget_oldest_change(space);
+  }
+  untidy_.erase(position);
+  return steps;
+}
+
+// No read can be of a revision before the change any more. So what it replaced is freed, and so is
+// the change itself if it is a deletion.
+void RecordStore::forget_oldest_change(const SpaceRow& space) {
+  SpaceIndex& index = index_at(spaces_.position_of(space));
+  const Version& change = *index.history().begin()->second;
+  const RecordRevision revision = change.record.revision;
+  if (revision > space.floor) spaces_.edit(space).floor = revision;
+  const auto free = [&](const Version& row) {
+    index.remove(row);
+    versions_.remove(row);
+  };
+  while (const Version* replaced = index.version_at(change.record.key, revision.previous())) {
+    free(*replaced);
+  }
+  if (change.is_deletion()) return free(change);
+  index.leave_history(change);
+  versions_.edit(change).place = 0;
+}
+
+void RecordStore::inherit(const RecordStore& lost, RecordRevision revision) {
+  for (const auto& [name, old] : lost.by_name_) {
+    if (old->removed) continue;
+    const SpaceRow& space = spaces_.add({old->name, old->quota, revision, revision});
+    const Position position = spaces_.position_of(space);
+    index(space);
+    for (const auto& [key, row] : lost.index_of(*old).live()) {
+      SavedVersion kept{.space = position, .record = row->record};
+      kept.record.revision = revision;
+      add_version(std::move(kept));
+    }
+  }
+}
+
+std::vector<RecordWrite> RecordStore::staged_parts() const {
+  std::vector<RecordWrite> staged;
+  for (Position position = 0; position < parts_.rows().shape().end; ++position) {
+    const PartRow* part = parts_.rows().at(position);
+    const SpaceRow* space = part != nullptr ? spaces_.at(part->space) : nullptr;
+    if (space == nullptr) continue;
+    staged.push_back({space->name, RecordWrite::Stage{part->upload, part->index, part->bytes}});
+  }
+  return staged;
+}
+
+std::size_t RecordStore::live_records() const {
+  std::size_t count = 0;
+  for (const SpaceIndex& index : indexes_) count += index.live().size();
+  return count;
+}
+
+}  // namespace tidelock::leases

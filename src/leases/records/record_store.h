@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "leases/containers/table.h"
+#include "leases/lease_clock.h"
+#include "leases/operations.h"
+#include "leases/records/part_table.h"
+#include "leases/records/space_index.h"
+
+namespace tidelock::leases {
+
+// Spaces of permanent records: their tables, their rules and their reads. It shares only lease time
+// with the leases, and no operation on a lease comes here. See journal/records.md.
+class RecordStore {
+ public:
+  struct Leases {
+    absl::FunctionRef<Token()> draw_token;  // Called at most once in a write, before any change.
+    absl::FunctionRef<bool(const Condition&)> is_met;
+  };
+
+  explicit RecordStore(const LeaseTime& now) : now_(now) {}
+
+  // The request must be valid, and its sender must have the right. `condition` may be null.
+  Result apply(const RecordWrite& write, const Condition* condition, const Leases& leases);
+  [[nodiscard]] Result read(const RecordRead& read) const;
+  // With each batch. It frees up to `steps` lapsed parts, and as many changes below a floor.
+  void tidy(std::size_t steps) {
+    if (!untidy_.empty() || parts_.rows().size() > 0) tidy_now(steps);
+  }
+
+  // Fills an empty store with the live records of one whose last writes may have been lost. All get
+  // `revision`, which must be above every earlier one, so stale guards and watches fail.
+  void inherit(const RecordStore& lost, RecordRevision revision);
+  [[nodiscard]] std::vector<RecordWrite> staged_parts() const;
+  [[nodiscard]] std::size_t live_records() const;
+
+  // A snapshot has save_shapes(), and then what Table says of the next three.
+  void save_shapes(Bytes& out) const;
+  void begin_snapshot(Bytes& out);
+  [[nodiscard]] bool continue_snapshot();
+  void end_snapshot();
+  // Reads what follows a RecordKind::kRecordStore. It changes nothing if `in` runs out.
+  [[nodiscard]] bool restore(wire::Cursor& in);
+  [[nodiscard]] bool finish_restore(Token last_token);
+  // Of the rows, in each table, from the first to the second position that `choose` gives.
+  [[nodiscard]] std::uint64_t fingerprint(
+      absl::FunctionRef<std::pair<std::size_t, std::size_t>(std::size_t size)> choose) const;
+  bool dismantle();  // See dismantle.h.
+
+ private:
+  // What a commit would do, before it changes anything.
+  struct Effect {
+    std::size_t changed = 0;
+    std::uint64_t put_bytes = 0;
+    std::uint64_t freed_bytes = 0;  // Of live records.
+  };
+
+  [[nodiscard]] const SpaceRow* find(ByteView name) const;
+  [[nodiscard]] const SpaceIndex& index_of(const SpaceRow& space) const {
+    return indexes_[spaces_.position_of(space)];
+  }
+  SpaceIndex& index_at(Position space);  // It is made if need be.
+  bool index(const SpaceRow& space);     // False if its name is there already.
+  [[nodiscard]] SpaceInfo describe(const SpaceRow& space) const;
+  [[nodiscard]] Spaces describe(ByteView prefix, ByteView after) const;
+
+  Result add_space(const Bytes& name, const SpaceQuota& quota, const Leases& leases);
+  Result change_space(const SpaceRow& space, const RecordWrite& write);
+  Result stage(const SpaceRow& space, const RecordWrite::Stage& stage);
+  Result finish(const SpaceRow& space, const RecordWrite::Finish& finish, const Leases& leases);
+  Result commit(const SpaceRow& space, Commit&& commit, const Leases& leases);
+  [[nodiscard]] Effect effect_of(const SpaceRow& space, const Commit& commit) const;
+  std::uint32_t make_changes(const SpaceRow& space, Commit&& commit);
+  void charge(const SpaceRow& space, std::size_t records);
+  void add_version(SavedVersion saved);
+
+  void tidy_now(std::size_t steps);
+  [[nodiscard]] bool is_untidy(const SpaceRow& space) const;
+  std::size_t sweep(const SpaceRow& space, std::size_t steps);  // Returns those that are left.
+  void forget_oldest_change(const SpaceRow& space);
+
+  [[nodiscard]] bool restore_shapes(wire::Cursor& in);
+  [[nodiscard]] bool restore(Position position, SpaceRow space);
+  [[nodiscard]] bool restore(Position position, SavedVersion saved);
+  [[nodiscard]] bool restore(Position position, PartRow part) {
+    return parts_.restore(position, std::move(part));
+  }
+
+  const LeaseTime& now_;
+  Table<SpaceRow> spaces_;
+  Table<Version> versions_;
+  PartTable parts_;
+  absl::btree_map<ByteView, const SpaceRow*> by_name_;
+  std::vector<SpaceIndex> indexes_;   // By the space's position.
+  absl::btree_set<Position> untidy_;  // The spaces for which is_untidy().
+};
+
+[[nodiscard]] Version with_digest(SavedVersion saved);
+
+}  // namespace tidelock::leases

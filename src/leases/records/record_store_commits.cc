@@ -1,0 +1,179 @@
+// A commit: its parts, its space's rate, its guards, its quota, and then its changes.
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "leases/record_validation.h"
+#include "leases/records/record_store.h"
+
+namespace tidelock::leases {
+namespace {
+
+// A space may be this far ahead of its rate, which bounds how long its commits hold up leases.
+constexpr Duration kBurst = 50ms;
+constexpr Millis kLeastPause = 5ms;
+constexpr std::size_t kBytesPerRecordOfRate = 1 << 10;
+constexpr std::size_t kLeastRoomForParts = 1 << 20;
+
+// Visits the live records in `keys` until `visit` returns false.
+void each_in(const SpaceIndex& index, const KeyRange& keys, const auto& visit) {
+  const SpaceIndex::Live& live = index.live();
+  for (auto next = live.lower_bound(keys.from); next != live.end(); ++next) {
+    if (!keys.contains(next->first) || !visit(*next->second)) return;
+  }
+}
+
+bool holds(const Commit::Guard& guard, const SpaceIndex& index) {
+  std::size_t count = 0;
+  bool unchanged = true;
+  each_in(index, guard.keys, [&](const Version& row) {
+    unchanged = ++count <= guard.count && row.record.revision <= guard.revision;
+    return unchanged;
+  });
+  return unchanged && count == guard.count;
+}
+
+}  // namespace
+
+Version with_digest(SavedVersion saved) {
+  const auto& [key, revision, created, version, value] = saved.record;
+  const std::uint64_t digest =
+      XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
+  return {std::move(saved), digest};
+}
+
+Result RecordStore::stage(const SpaceRow& space, const RecordWrite::Stage& stage) {
+  const Position position = spaces_.position_of(space);
+  const std::uint64_t room = std::max<std::uint64_t>(space.quota.bytes / 2, kLeastRoomForParts);
+  if (parts_.count_in(position) * (kMaxCommitPart + kBytesPerVersion) >= room) {
+    return Failed{Failed::Reason::kFull,
+                  fmt::format("the space {} is at its limit of {} bytes of unfinished commits",
+                              space.name, room)};
+  }
+  parts_.stage({position, stage.upload, stage.index, now_ + kPartLasts, stage.part});
+  return PartStaged{};
+}
+
+Result RecordStore::finish(const SpaceRow& space, const RecordWrite::Finish& finish,
+                           const Leases& leases) {
+  if (space.paid_until > now_ + kBurst) {
+    const auto excess = std::chrono::ceil<Millis>(space.paid_until - (now_ + kBurst));
+    return CommitDeferred{.pause = std::max(excess, kLeastPause)};
+  }
+  const Position position = spaces_.position_of(space);
+  std::optional<Bytes> encoded = parts_.join(position, finish.upload, finish.parts);
+  if (finish.parts > 0) parts_.remove(position, finish.upload);
+  if (!encoded) return CommitDeferred{.lacks_parts = true};
+  *encoded += finish.rest;
+  charge(space, encoded->size() / kBytesPerRecordOfRate);
+
+  std::optional decoded = wire::decode<Commit>(*encoded);
+  const Problem problem =
+      decoded ? find_problem_in(*decoded, encoded->size()) : "the commit is malformed";
+  if (problem) return Failed{Failed::Reason::kInvalid, *problem};
+  return commit(space, std::move(*decoded), leases);
+}
+
+Result RecordStore::commit(const SpaceRow& space, Commit&& commit, const Leases& leases) {
+  const SpaceIndex& index = index_of(space);
+  std::size_t guarded = 0;
+  for (std::uint32_t i = 0; i < commit.guards.size(); ++i) {
+    guarded += std::max<std::size_t>(commit.guards[i].count, 1);
+    if (holds(commit.guards[i], index)) continue;
+    charge(space, guarded);
+    return GuardFailed{i, space.revision};
+  }
+  const Effect effect = effect_of(space, commit);
+  charge(space, std::max({guarded, effect.changed, commit.changes.size()}));
+  if (effect.changed > kMaxCommitRecords) {
+    return Failed{Failed::Reason::kInvalid,
+                  fmt::format("the commit changes over {0} records; at most {0} are allowed",
+                              kMaxCommitRecords)};
+  }
+  const std::uint64_t live_bytes = index.live_bytes() + effect.put_bytes - effect.freed_bytes;
+  if (live_bytes > space.quota.bytes / 2 && live_bytes > index.live_bytes()) {
+    return Failed{Failed::Reason::kFull,
+                  fmt::format("the space {} is at its quota: its records may take {} bytes, which "
+                              "is half of it; an operator can raise that with `tidelock set-space "
+                              "--max-bytes`",
+                              space.name, space.quota.bytes / 2)};
+  }
+  Committed done{.before = space.revision, .revision = space.revision};
+  if (effect.changed == 0) return done;
+
+  spaces_.edit(space).revision = done.revision = leases.draw_token();
+  done.deleted = make_changes(space, std::move(commit));
+  // More is forgotten than a commit can add, so the history soon returns to its quota.
+  sweep(space, 2 * (effect.changed + effect.put_bytes / kBytesPerVersion));
+  return done;
+}
+
+// It stops once the commit is too large. A record in two deleted ranges counts twice against that.
+RecordStore::Effect RecordStore::effect_of(const SpaceRow& space, const Commit& commit) const {
+  const SpaceIndex& index = index_of(space);
+  Effect effect;
+  std::vector<const Version*> deleted;
+  for (const Commit::Change& change : commit.changes) {
+    if (const auto* put = std::get_if<Commit::Put>(&change)) {
+      ++effect.changed;
+      effect.put_bytes += bytes_of_version(put->key, put->value);
+      if (const auto old = index.live().find(put->key); old != index.live().end()) {
+        effect.freed_bytes += bytes_of_version(put->key, old->second->record.value);
+      }
+    } else {
+      each_in(index, std::get<Commit::Delete>(change).keys, [&](const Version& row) {
+        deleted.push_back(&row);
+        return ++effect.changed <= kMaxCommitRecords;
+      });
+    }
+    if (effect.changed > kMaxCommitRecords) return effect;
+  }
+  std::ranges::sort(deleted);
+  deleted.erase(std::ranges::unique(deleted).begin(), deleted.end());
+  for (const Version* row : deleted) {
+    effect.freed_bytes += bytes_of_version(row->record.key, row->record.value);
+  }
+  return effect;
+}
+
+// Returns how many records it has deleted.
+std::uint32_t RecordStore::make_changes(const SpaceRow& space, Commit&& commit) {
+  const SpaceIndex& index = index_of(space);
+  const Position position = spaces_.position_of(space);
+  const RecordRevision revision = space.revision;
+  std::uint32_t place = 0;
+  std::uint32_t deleted = 0;
+  for (Commit::Change& change : commit.changes) {
+    if (auto* put = std::get_if<Commit::Put>(&change)) {
+      Record record{std::move(put->key), revision, revision, 1, std::move(put->value)};
+      if (const auto old = index.live().find(record.key); old != index.live().end()) {
+        record.created = old->second->record.created;
+        record.version = old->second->record.version + 1;
+      }
+      add_version({position, ++place, std::move(record)});
+      continue;
+    }
+    std::vector<ByteView> keys;
+    each_in(index, std::get<Commit::Delete>(change).keys, [&](const Version& row) {
+      keys.emplace_back(row.record.key);
+      return true;
+    });
+    for (const ByteView key : keys) add_version({position, ++place, {Bytes(key), revision}});
+    deleted += keys.size();
+  }
+  return deleted;
+}
+
+void RecordStore::charge(const SpaceRow& space, std::size_t records) {
+  const Duration time = Duration(1s) * static_cast<Duration::rep>(records) / space.quota.rate;
+  spaces_.edit(space).paid_until = std::max(space.paid_until, now_) + time;
+}
+
+void RecordStore::add_version(SavedVersion saved) {
+  const Version& row = versions_.add(with_digest(std::move(saved)));
+  check(index_at(row.space).add(row), "a commit changes each key once, at a new revision");
+}
+
+}  // namespace tidelock::leases

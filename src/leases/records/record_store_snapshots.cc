@@ -1,0 +1,132 @@
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+
+#include "leases/record_validation.h"
+#include "leases/records/record_store.h"
+
+namespace tidelock::leases {
+namespace {
+
+using Shapes = std::array<TableShape, 3>;
+
+// Far more than a machine's memory could hold.
+constexpr std::size_t kMostRows = std::size_t{1} << 30;
+
+}  // namespace
+
+void RecordStore::save_shapes(Bytes& out) const {
+  if (spaces_.shape().end == 0) return;
+  wire::put(out, RecordKind::kRecordStore);
+  wire::put(out, StoreRow::kShapes);
+  wire::put(out, Shapes{spaces_.shape(), versions_.shape(), parts_.rows().shape()});
+}
+
+void RecordStore::begin_snapshot(Bytes& out) {
+  spaces_.begin_snapshot(out);
+  versions_.begin_snapshot(out);
+  parts_.rows().begin_snapshot(out);
+}
+
+bool RecordStore::continue_snapshot() {
+  return spaces_.continue_snapshot() && versions_.continue_snapshot() &&
+         parts_.rows().continue_snapshot();
+}
+
+void RecordStore::end_snapshot() {
+  spaces_.end_snapshot();
+  versions_.end_snapshot();
+  parts_.rows().end_snapshot();
+}
+
+bool RecordStore::restore(wire::Cursor& in) {
+  StoreRow kind{};
+  wire::get(in, kind);
+  if (kind == StoreRow::kShapes) return restore_shapes(in);
+  Position position = 0;
+  wire::get(in, position);
+  const auto read = [&](auto row) {
+    wire::get(in, row);
+    return in.ok() && restore(position, std::move(row));
+  };
+  if (kind == StoreRow::kSpace) return read(SpaceRow{});
+  return kind == StoreRow::kVersion ? read(SavedVersion{}) : read(PartRow{});
+}
+
+bool RecordStore::restore_shapes(wire::Cursor& in) {
+  Shapes shapes;
+  wire::get(in, shapes);
+  return in.ok() && spaces_.shape().end == 0 && shapes[0].end > 0 &&
+         spaces_.begin_restore(shapes[0], kMaxSpaces) &&
+         versions_.begin_restore(shapes[1], kMostRows) &&
+         parts_.rows().begin_restore(shapes[2], kMostRows);
+}
+
+bool RecordStore::restore(Position position, SpaceRow space) {
+  if (find_problem_in(RecordWrite{space.name, RecordWrite::Add{space.quota}}) ||
+      space.floor > space.revision || space.paid_until >= LeaseTime(Duration(kImplausible))) {
+    return false;
+  }
+  const SpaceRow* row = spaces_.restore(position, std::move(space));
+  return row != nullptr && index(*row);
+}
+
+bool RecordStore::restore(Position position, SavedVersion saved) {
+  const Record& record = saved.record;
+  if (saved.space >= kMaxSpaces || record.key.empty() || record.key.size() > kMaxRecordKey ||
+      record.value.size() > kMaxRecordValue || record.revision == RecordRevision{} ||
+      record.version >= kImplausible) {
+    return false;
+  }
+  const Version* row = versions_.restore(position, with_digest(std::move(saved)));
+  return row != nullptr && index_at(row->space).add(*row);
+}
+
+bool RecordStore::finish_restore(Token last_token) {
+  for (Position position = 0; position < indexes_.size(); ++position) {
+    const SpaceRow* space = spaces_.at(position);
+    if (space == nullptr && indexes_[position].empty()) continue;
+    if (space == nullptr || indexes_[position].highest_added() > space->revision ||
+        space->revision > last_token) {
+      return false;
+    }
+    sweep(*space, 0);
+  }
+  return spaces_.finish_restore() && versions_.finish_restore() && parts_.rows().finish_restore();
+}
+
+std::uint64_t RecordStore::fingerprint(
+    absl::FunctionRef<std::pair<std::size_t, std::size_t>(std::size_t)> choose) const {
+  std::uint64_t sum = 0;
+  Bytes bytes;
+  const auto include = [&](const auto& table, const auto& encode) {
+    const auto [first, end] = choose(table.shape().end);
+    for (std::size_t next = first; next < std::min<std::size_t>(end, table.shape().end); ++next) {
+      const auto position = static_cast<Position>(next);
+      const auto* row = table.at(position);
+      if (row == nullptr) continue;
+      bytes.clear();
+      encode(position, *row);
+      sum += XXH3_64bits(bytes.data(), bytes.size());
+    }
+  };
+  const auto whole = [&](Position position, const auto& row) { save(bytes, position, row); };
+  include(spaces_, whole);
+  include(parts_.rows(), whole);
+  include(versions_, [&](Position position, const Version& row) {
+    const Record& record = row.record;
+    wire::put(bytes, std::array<std::uint64_t, 7>{position, row.space, row.place,
+                                                  record.revision.value, record.created.value,
+                                                  record.version, row.digest});
+  });
+  return sum;
+}
+
+bool RecordStore::dismantle() {
+  if (indexes_.empty()) return versions_.dismantle() && parts_.dismantle();
+  if (indexes_.back().dismantle()) indexes_.pop_back();
+  return false;
+}
+
+}  // namespace tidelock::leases

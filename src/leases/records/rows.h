@@ -1,0 +1,75 @@
+// What the record store keeps. In a snapshot each row is RecordKind::kRecordStore, its StoreRow,
+// its Position and its fields.
+#pragma once
+
+#include <cstdint>
+
+#include "leases/containers/snapshot_format.h"
+#include "wire/codec.h"
+
+namespace tidelock::leases {
+
+enum class StoreRow : std::uint8_t {
+  kShapes,  // The TableShape of each of the rest, with no Position. First, unless there is no row.
+  kSpace,
+  kVersion,
+  kPart,
+  kLast = kPart
+};
+
+struct SpaceRow {
+  static constexpr StoreRow kStoreRow = StoreRow::kSpace;
+
+  Bytes name;
+  SpaceQuota quota;
+  RecordRevision revision;
+  RecordRevision floor;
+  LeaseTime paid_until;  // When its rate will have paid for all its commits.
+  bool removed = false;  // It stays until its history has been freed.
+};
+
+// What one put or deletion made of one key.
+struct SavedVersion {
+  static constexpr StoreRow kStoreRow = StoreRow::kVersion;
+
+  Position space = 0;
+  std::uint32_t place = 0;  // Among its commit's changes, from 1. Zero once it has left the history.
+  Record record;
+
+  [[nodiscard]] bool is_deletion() const { return record.version == 0; }
+};
+
+struct Version : SavedVersion {
+  // Of the key and the value. A fingerprint takes this, so that large values do not slow it.
+  std::uint64_t digest = 0;
+};
+
+struct PartRow {
+  static constexpr StoreRow kStoreRow = StoreRow::kPart;
+
+  Position space = 0;
+  UploadId upload;
+  std::uint8_t index = 0;
+  LeaseTime deadline;
+  Bytes bytes;
+};
+
+[[nodiscard]] constexpr std::uint64_t bytes_of_version(ByteView key, ByteView value) {
+  return kBytesPerVersion + key.size() + value.size();
+}
+
+template <class Row>
+  requires requires { Row::kStoreRow; }
+void save(Bytes& out, Position position, const Row& row) {
+  wire::Pen pen(out);
+  wire::put(pen, RecordKind::kRecordStore);
+  wire::put(pen, Row::kStoreRow);
+  wire::put(pen, position);
+  wire::put(pen, row);
+}
+
+inline void save(Bytes& out, Position position, const Version& row) {
+  save<SavedVersion>(out, position, row);
+}
+
+}  // namespace tidelock::leases

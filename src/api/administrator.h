@@ -38,6 +38,11 @@ class Administrator {
   // Ends as many places in the line as it had at first, and returns how many that was.
   Result<std::uint32_t> clear_line(const std::string& name);
 
+  [[nodiscard]] Space space(std::string name) { return {engine_, std::move(name)}; }
+  // Adds, sets or removes one. These two are in records.cc.
+  Pending<SpaceInfo> change_space(const leases::RecordWrite& change);
+  Result<std::vector<SpaceInfo>> spaces(const std::string& prefix);
+
  private:
   std::shared_ptr<Engine> engine_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "api/administrator.h"
 #include "api/calls.h"
 #include "base/overloaded.h"
 #include "leases/failures.h"
@@ -80,9 +81,9 @@ Pending<T> list_as(Engine& engine, client::RecordQuery query, unsigned limit, au
 
 // `request` gives Spaces, which begin with the one that is named if it exists.
 Pending<SpaceInfo> describe(Engine& engine, const std::string& name, const auto& request) {
-  if (leases::Problem problem = leases::find_problem_in_space(name)) {
-    return api::invalid<SpaceInfo>(engine, *problem);
-  }
+  leases::Problem problem = leases::find_problem_in_space(name);
+  if (!problem) problem = leases::find_problem_in(request);
+  if (problem) return api::invalid<SpaceInfo>(engine, *problem);
   return engine.begin<SpaceInfo>([&engine, name, request](const auto& meeting, Instant now) {
     const auto make = [name](const leases::Spaces& page, auto&) -> Result<SpaceInfo> {
       if (!page.spaces.empty() && page.spaces[0].name == name) return api::to_public(page.spaces[0]);
@@ -145,6 +146,22 @@ SpaceInfo api::to_public(const leases::SpaceInfo& space) {
 Record api::to_public(leases::Record record) {
   return {std::move(record.key), std::move(record.value), record.revision.value,
           record.created.value, record.version};
+}
+
+Pending<SpaceInfo> api::Administrator::change_space(const leases::RecordWrite& change) {
+  return describe(*engine_, change.space, change);
+}
+
+Result<std::vector<SpaceInfo>> api::Administrator::spaces(const std::string& prefix) {
+  std::vector<SpaceInfo> all;
+  for (;;) {
+    const leases::Request read =
+        leases::RecordRead{prefix, leases::RecordRead::Describe{all.empty() ? "" : all.back().name}};
+    Result<leases::Spaces> page = plain_call<leases::Spaces>(*engine_, read).wait();
+    if (!page) return page.failure();
+    for (const leases::SpaceInfo& space : page->spaces) all.push_back(to_public(space));
+    if (!page->more) return all;
+  }
 }
 
 KeyRange KeyRange::prefix(std::string prefix) {

@@ -99,6 +99,8 @@ void add_lease_changes(Commands& commands);
 void add_lease_reads(Commands& commands);
 void add_lease_watches(Commands& commands);
 void add_gangs(Commands& commands);
+void add_records(Commands& commands);
+void add_spaces(Commands& commands);
 void add_audit(Commands& commands);
 void add_election_watches(Commands& commands);
 void add_run(Commands& commands);

@@ -18,6 +18,9 @@ void add_all(Commands& commands) {
   commands.begin_family("Elections");
   add_campaign(commands);
   add_election_watches(commands);
+  commands.begin_family("Records");
+  add_records(commands);
+  add_spaces(commands);
   commands.begin_family("Running a cluster");
   add_up(commands);
   add_operations(commands);

@@ -68,8 +68,10 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
     if (when > began_ + port_.retry_for || port_.is_unwanted()) {
       return end(deferred->lacks_parts ? not_executed(reply) : reply);
     }
-    port_.at(when, std::bind_front(deferred->lacks_parts ? &CommitCall::stage : &CommitCall::finish,
-                                   shared_from_this()));
+    port_.at(when, [this, self = shared_from_this(), again = deferred->lacks_parts](Instant now) {
+      if (port_.is_unwanted()) return end(not_executed({.ended = now}));
+      again ? stage(now) : finish(now);
+    });
   }
 
   static Reply not_executed(const Reply& last) {

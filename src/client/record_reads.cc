@@ -176,7 +176,9 @@ class Follower : public Pager {
     }
     if (page.more) return read_on(now);
     port_.at(std::min(now + interval_, until_),
-             [this, self = shared_from_this()](Instant at) { read_on(at); });
+             [this, self = shared_from_this()](Instant at) {
+               port_.is_unwanted() ? on_list_({.at = query_.revision}, nullptr) : read_on(at);
+             });
   }
 
   Duration interval_{};

@@ -36,6 +36,17 @@ void add_differing(const std::vector<Principal>& these, const std::vector<Princi
   }
 }
 
+std::set<Bytes> changed_principals(std::span<const Tail> tails) {
+  std::set<Bytes> principals;
+  for (const Tail& tail : tails) {
+    principals.insert(tail.principals.begin(), tail.principals.end());
+    if (!tail.is_snapshot) continue;
+    add_differing(tail.accounts, tails.front().accounts, principals);
+    add_differing(tails.front().accounts, tail.accounts, principals);
+  }
+  return principals;
+}
+
 Limits lowest(Limits one, const Limits& other) {
   const auto lower = [&](auto... limit) {
     ((one.*limit = std::min(one.*limit, other.*limit)), ...);
@@ -73,6 +84,10 @@ void TailReader::read(const nopaxos::Request& request) {
     reasons_[{cordon->name, by}] = cordon->reason;
   } else if (const auto* uncordon = std::get_if<Uncordon>(&operation)) {
     reasons_.try_emplace({uncordon->name, by});
+  } else if (const auto* records = std::get_if<RecordWrite>(&operation)) {
+    const Condition* condition = condition_of(write->operation);
+    records_.all.push_back({*records, by, write->client, write->number,
+                            condition != nullptr ? std::optional(*condition) : std::nullopt});
   } else if (const auto* administer = std::get_if<Administer>(&operation)) {
     // The loss suspends every key again, so it does not matter whether one was confirmed.
     const bool confirms = std::holds_alternative<Administer::ConfirmKey>(administer->change);
@@ -91,6 +106,7 @@ Tail TailReader::tail() const {
   Tail tail{
       .principals = {principals_.begin(), principals_.end()}, .saved = saved_, .doubted = doubted_};
   for (const auto& [key, reason] : reasons_) tail.names.push_back({key.first, key.second, reason});
+  tail.records = records_;
   return tail;
 }
 
@@ -114,13 +130,7 @@ std::vector<nopaxos::ClusterConfig> possible_configs(std::span<const Tail> tails
 }
 
 Holds holds_for(std::span<const Tail> tails, Serial serial) {
-  std::set<Bytes> principals;
-  for (const Tail& tail : tails) {
-    principals.insert(tail.principals.begin(), tail.principals.end());
-    if (!tail.is_snapshot) continue;
-    add_differing(tail.accounts, tails.front().accounts, principals);
-    add_differing(tails.front().accounts, tail.accounts, principals);
-  }
+  const std::set<Bytes> principals = changed_principals(tails);
   Holds holds{.principals = {principals.begin(), principals.end()},
               .serial = serial,
               .config = strictest(possible_configs(tails))};
@@ -135,6 +145,17 @@ Holds holds_for(std::span<const Tail> tails, Serial serial) {
   }
   for (const auto& [name, reason] : reasons) holds.cordons.push_back({name, reason});
   return holds;
+}
+
+std::vector<DoubtedCommit> doubted_commits(std::span<const Tail> tails) {
+  const std::set<Bytes> principals = changed_principals(tails);
+  std::vector<TailWrite> allowed;
+  for (const Tail& tail : tails) {
+    std::ranges::copy_if(tail.records.all, std::back_inserter(allowed), [&](const TailWrite& each) {
+      return may_have_been_allowed({each.write.space, each.by}, tails.front().accounts, principals);
+    });
+  }
+  return join_commits(allowed);
 }
 
 }  // namespace tidelock::leases

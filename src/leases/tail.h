@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "leases/operations.h"
+#include "leases/tail_records.h"
 #include "protocol/cluster_config.h"
 
 namespace tidelock::leases {
@@ -33,6 +34,8 @@ struct Tail {
   // An earlier attempt has replaced this log by a first snapshot, which no group has served from.
   // So `names` are all of its cordons, and whatever differs in `accounts` counts as mentioned.
   bool is_snapshot = false;
+  // The log's, and the staged parts of that state; or all the records of such a first snapshot.
+  TailWrites records;
 };
 
 // Makes a Tail from a log's entries, in their order. It takes room for each mention only once.
@@ -47,6 +50,7 @@ class TailReader {
  private:
   std::map<std::pair<Bytes, nopaxos::Credential>, Bytes> reasons_;
   std::set<Bytes> principals_;
+  TailWrites records_;
   nopaxos::ClusterConfig saved_;
   std::optional<nopaxos::ClusterConfig> doubted_;
 };
@@ -68,5 +72,7 @@ struct Holds {
 [[nodiscard]] std::vector<nopaxos::ClusterConfig> possible_configs(std::span<const Tail> tails);
 // The first of `tails` is that of the replica which makes the snapshot.
 [[nodiscard]] Holds holds_for(std::span<const Tail> tails, Serial serial);
+// Those that their senders may have had the right to make.
+[[nodiscard]] std::vector<DoubtedCommit> doubted_commits(std::span<const Tail> tails);
 
 }  // namespace tidelock::leases

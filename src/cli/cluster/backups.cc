@@ -12,6 +12,7 @@
 #include "cli/output.h"
 #include "cli/stop_signal_set.h"
 #include "config/limit_keys.h"
+#include "leases/records/record_store.h"
 
 namespace tidelock::cli {
 namespace {
@@ -40,7 +41,8 @@ Exit describe(const Options& options, const std::string& file, const server::Bac
                  {"slot", backup.label.slot.value},
                  {"last_token", census.revision},
                  {"leases", census.leases},
-                 {"principals", census.principals}},
+                 {"principals", census.principals},
+                 {"records", backup.state->records().live_records()}},
                 fmt::format("{} is whole: cluster {} at {}, with {} leases, {} principals and "
                             "tokens up to {}; {} bytes, checksum {}",
                             file, backup.label.cluster_id, taken_at, census.leases,
@@ -120,8 +122,8 @@ struct Restore {
            "Old servers whose machines cannot answer, such as 10.0.1.10:7400,10.0.2.10:7400")
         ->excludes(replica);
     app.footer(
-        "Like `init`, but the new cluster has the old one's principals, and carries on above its\n"
-        "tokens. It has no leases, and grants none until `shorten-wait`. Once it serves, give\n"
+        "Like `init`, but the new cluster has the old one's principals and records, and goes on above\n"
+        "its tokens. It has no leases, and grants none until `shorten-wait`. Once it serves, give\n"
         "each principal a new key with `write-principal-key`.\n"
         "Stop the old cluster for good first. See docs/lifecycle.md.");
   }
@@ -135,6 +137,9 @@ struct Restore {
     const std::vector<unsigned> made = replicas.empty() ? server::local_replicas(config) : replicas;
     restore_disks(config, backup, made);
     report_unused_limits(config, backup);
+    if (const std::size_t records = backup.state->records().live_records(); records > 0) {
+      warn("{} records have GONE BACK to their values in the backup, with a new revision\n", records);
+    }
     const std::string done = fmt::format(
         "restored replicas [{}]; once the cluster serves, get each principal's key, as with "
         "`tidelock write-principal-key default {}`",

@@ -53,7 +53,7 @@ HeldList::HeldList(std::span<const leases::Tail> tails, const leases::Holds& hol
 std::string HeldList::text() const {
   std::string text;
   const auto list = [&](const char* kind, std::string_view heading) {
-    if (json_[kind].empty()) return;
+    if (!json_.contains(kind) || json_[kind].empty()) return;
     text += fmt::format("{}:\n", heading);
     for (const Json& item : json_[kind]) {
       text += fmt::format("  {}\n", item.dump(-1, ' ', false, Json::error_handler_t::replace));
@@ -67,6 +67,9 @@ std::string HeldList::text() const {
        "write-principal-key`; or run `tidelock revoke-principal`");
   list("limits", "These limits get the lower of two values. Change that with `tidelock set-limit`");
   list("removed", "These servers stay removed");
+  list("commits",
+       "The records may lack the commits in this file, some of which may have been confirmed. "
+       "Make again those that you want, before you confirm any key");
   if (text.empty()) return text;
   return "Only the lost disks knew whether the last writes were saved, so what they touch is "
          "held.\n" +

@@ -14,6 +14,7 @@ class HeldList {
  public:
   HeldList(std::span<const leases::Tail> tails, const leases::Holds& holds);
   void add_servers(const std::vector<std::string>& removed) { json_["removed"] = removed; }
+  void add_commits(const std::string& file) { json_["commits"] = {file}; }
 
   [[nodiscard]] const Json& json() const { return json_; }
   [[nodiscard]] std::string text() const;  // Empty if nothing is held.

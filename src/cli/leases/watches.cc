@@ -6,27 +6,12 @@
 
 #include "api/actor_json.h"
 #include "cli/leases/access.h"
+#include "cli/leases/follow.h"
 #include "cli/output.h"
 #include "leases/events.h"
 
 namespace tidelock::cli {
 namespace {
-
-// Shows each piece of news, and sits out outages, until there is some other failure.
-Exit follow(const Options& options, auto& follower, auto show) {
-  for (bool in_outage = false; !output_is_lost();) {
-    auto news = follower.next().wait();
-    if (news) {
-      show(news.value());
-    } else if (news.failure().code != Failure::Code::kNotExecuted) {
-      return report(options, news.failure());
-    } else if (!in_outage) {
-      warn("tidelock: the cluster is not answering; still trying\n");
-    }
-    in_outage = !news;
-  }
-  return Exit::kUnknown;
-}
 
 Json to_json(const Change& change) {
   Json json{{"revision", change.revision},

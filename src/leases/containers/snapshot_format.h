@@ -62,6 +62,9 @@ enum class RecordKind : std::uint8_t {
   kLast = kRecordStore
 };
 
+// No real count or time comes near this, and below it none can overflow.
+inline constexpr std::int64_t kImplausible = std::int64_t{1} << 62;
+
 using Position = std::uint32_t;  // Of a row in its table.
 
 struct TableShape {

@@ -198,6 +198,17 @@ std::vector<RecordWrite> RecordStore::staged_parts() const {
   return staged;
 }
 
+std::vector<RecordWrite> RecordStore::as_commits() const {
+  std::vector<RecordWrite> commits;
+  for (const auto& [name, space] : by_name_) {
+    for (const auto& [key, row] : index_of(*space).live()) {
+      const Commit put{.changes = {Commit::Put{row->record.key, row->record.value}}};
+      commits.push_back({space->name, RecordWrite::Finish{{}, 0, wire::encode(put)}});
+    }
+  }
+  return commits;
+}
+
 std::size_t RecordStore::live_records() const {
   std::size_t count = 0;
   for (const SpaceIndex& index : indexes_) count += index.live().size();

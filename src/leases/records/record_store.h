@@ -40,7 +40,9 @@ class RecordStore {
   // Fills an empty store with the live records of one whose last writes may have been lost. All get
   // `revision`, which must be above every earlier one, so stale guards and watches fail.
   void inherit(const RecordStore& lost, RecordRevision revision);
+  // These two are for a Tail. The second has a whole commit for each live record.
   [[nodiscard]] std::vector<RecordWrite> staged_parts() const;
+  [[nodiscard]] std::vector<RecordWrite> as_commits() const;
   [[nodiscard]] std::size_t live_records() const;
 
   // A snapshot has save_shapes(), and then what Table says of the next three.

@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kBurst = 50ms;
 constexpr Millis kLeastPause = 5ms;
 constexpr std::size_t kBytesPerRecordOfRate = 1 << 10;
+constexpr std::size_t kLeastBytesPerChange = 3;
 constexpr std::size_t kLeastRoomForParts = 1 << 20;
 
 // Visits the live records in `keys` until `visit` returns false.
@@ -72,8 +73,9 @@ Result RecordStore::finish(const SpaceRow& space, const RecordWrite::Finish& fin
   std::optional decoded = wire::decode<Commit>(*encoded);
   const Problem problem =
       decoded ? find_problem_in(*decoded, encoded->size()) : "the commit is malformed";
-  if (problem) return Failed{Failed::Reason::kInvalid, *problem};
-  return commit(space, std::move(*decoded), leases);
+  if (!problem) return commit(space, std::move(*decoded), leases);
+  charge(space, encoded->size() / kLeastBytesPerChange);  // It may have had that many to decode.
+  return Failed{Failed::Reason::kInvalid, *problem};
 }
 
 Result RecordStore::commit(const SpaceRow& space, Commit&& commit, const Leases& leases) {

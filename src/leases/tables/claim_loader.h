@@ -18,9 +18,6 @@
 
 namespace tidelock::leases {
 
-// No real count or time comes near this, and below it none can overflow.
-inline constexpr std::int64_t kImplausible = std::int64_t{1} << 62;
-
 struct SavedClaim {
   SavedProvenance from;
   ByteView name;

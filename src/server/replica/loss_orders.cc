@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "leases/records/record_store.h"
 #include "leases/validation.h"
 #include "protocol/parsed_batch.h"
 #include "server/process/log.h"
@@ -113,8 +114,10 @@ void LossOrders::read_tail(Slot after, Instant now) {
   if ((attempt_.is_source || is_of_later_history) && (is_executing || status.rebuilding)) return;
   if (is_of_later_history) {
     stop_machine_();
-    attempt_.tail = wire::encode(
-        leases::tail_of_snapshot(machine_.cordons(), machine_.principals(), machine_.config()));
+    leases::Tail tail =
+        leases::tail_of_snapshot(machine_.cordons(), machine_.principals(), machine_.config());
+    tail.records.add(machine_.records().as_commits());
+    attempt_.tail = wire::encode(tail);
     return;
   }
   if (!attempt_.reader) {
@@ -135,6 +138,7 @@ void LossOrders::read_tail(Slot after, Instant now) {
   if (attempt_.is_source) {
     stop_machine_();
     tail.accounts = machine_.principals();
+    tail.records.add(machine_.records().staged_parts());
   }
   attempt_.tail = wire::encode(tail);
 }

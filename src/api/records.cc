@@ -41,7 +41,7 @@ std::vector<Record> records_of(client::RecordList& list) {
 Failure failure_of(const client::Reply& reply, const Engine& engine) {
   if (const auto* failed = reply.as<leases::GuardFailed>()) {
     return {Code::kConflict,
-            fmt::format("nothing was done: the records are not as guard {} expects; read them again",
+            fmt::format("nothing was done: a record is not as the write expects (guard {}); read it again",
                         failed->guard)};
   }
   if (reply.as<leases::CommitDeferred>() != nullptr) {

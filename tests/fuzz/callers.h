@@ -125,7 +125,9 @@ class Callers : private nopaxos::OutputSink {
   }
 
   Request newer_request() {
-    switch (below(4)) {
+    switch (below(5)) {
+      case 4:
+        return record_read();
       case 1:
         return RegisterFrom{{below(8)}, handle(), Bytes(4 << below(3), '\xe0')};
       case 2:
@@ -134,6 +136,45 @@ class Callers : private nopaxos::OutputSink {
         return ReadGang{name(), static_cast<std::uint32_t>(below(3))};
       default:
         return Inspect{{name(), below(2) == 0 ? Token{} : handle().token}, below(2) == 1};
+    }
+  }
+
+  RecordRead record_read() {
+    const RecordRead::Keys keys{name(), below(2) == 0 ? std::nullopt : std::optional(below(4))};
+    const auto revision = [&] { return below(2) == 0 ? Token{} : handle().token; };
+    const auto offset = static_cast<std::uint32_t>(below(3) * 700);
+    if (below(8) == 1) return {prefix(), RecordRead::Describe{prefix()}};
+    if (below(2) == 1) return {space(), RecordRead::Changes{keys, revision(), revision(), offset}};
+    return {space(), RecordRead::List{keys, revision(), static_cast<unsigned>(below(3)), offset}};
+  }
+
+  Bytes encoded_commit() {
+    const auto range = [&] { return below(2) == 0 ? KeyRange{name()} : KeyRange{prefix(), prefix()}; };
+    Commit commit;
+    if (below(4) == 1) commit.guards = {{range(), static_cast<unsigned>(below(3)), handle().token}};
+    if (below(4) != 1) commit.changes = {Commit::Put{name(), Bytes(below(4) * 200, 'r')}};
+    if (below(4) == 1) commit.changes.emplace_back(Commit::Delete{range()});
+    return wire::encode(commit);
+  }
+
+  RecordWrite record_write() {
+    const UploadId upload{below(2)};
+    switch (below(12)) {
+      case 1:
+      case 2:
+        return {space(), RecordWrite::Add{{kLeastSpaceBytes, below(4) == 1 ? 10U : 10'000U}}};
+      case 3:
+        return {space(), RecordWrite::Set{kLeastSpaceBytes << below(2)}};
+      case 4:
+        return {space(), RecordWrite::Remove{}};
+      case 5:
+        return {space(), RecordWrite::Compact{handle().token}};
+      case 6:
+        return {space(), RecordWrite::Stage{upload, below(4) == 1, encoded_commit()}};
+      case 7:
+        return {space(), RecordWrite::Finish{upload, static_cast<std::uint8_t>(below(3)), {}}};
+      default:
+        return {space(), RecordWrite::Finish{{}, 0, encoded_commit()}};
     }
   }
 
@@ -195,6 +236,7 @@ class Callers : private nopaxos::OutputSink {
   }
 
   Operation plain_operation() {
+    if (below(4) == 3) return record_write();
     if (below(4) == 2) return gang_step();
     if (below(4) == 1) return schedulers_operation();
     switch (below(11)) {
@@ -241,6 +283,7 @@ class Callers : private nopaxos::OutputSink {
   }
   Bytes name() { return input_.PickValueInArray(kNames); }
   Bytes prefix() { return name().substr(0, below(3)); }
+  Bytes space() { return below(4) == 1 ? "b" : "a"; }
   Secret secret() { return input_.PickValueInArray(kSecrets); }
   Handle handle() { return {{machine_.census().revision - below(8)}, secret()}; }
   Millis time() { return kMinTtl * (1 + below(8)); }

@@ -36,6 +36,27 @@ void check_gangs(Callers& callers) {
   }
 }
 
+void check_spaces(Callers& callers) {
+  const auto all = ask_as_operator<Spaces>(callers, RecordRead{"", RecordRead::Describe{}});
+  for (const SpaceInfo& space : all.spaces) {
+    check(space.floor <= space.revision && space.live_bytes <= space.kept_bytes &&
+              space.live_bytes <= space.quota.bytes / 2,
+          "a space keeps within its quota");
+    RecordRead::List list{{"", 0}, {}, 0, 0};
+    Bytes page;
+    for (; page.size() == list.offset; list.offset += kSliceBytes) {
+      page += ask_as_operator<RecordSlice>(callers, RecordRead{space.name, list}).bytes;
+    }
+    std::uint64_t bytes = 0;
+    const auto count = [&](ByteView encoded) {
+      const Record record = wire::decode<Record>(encoded).value();
+      bytes += kBytesPerVersion + record.key.size() + record.value.size();
+    };
+    check(wire::decode_each<ByteView>(page, count) && bytes == space.live_bytes,
+          "a list has all the live records");
+  }
+}
+
 bool shows_gang(const Result& result) {
   const auto* recorded = std::get_if<Recorded>(&result);
   return std::holds_alternative<GangState>(
@@ -96,6 +117,7 @@ void run(Input& input) {
       check(machine.census().revision > revision, "tokens only grow");
       check_entitled(step, before, revision, has_gangs);
       check_holders(callers);
+      if (machine.config().version >= nopaxos::kVersion4) check_spaces(callers);
     }
     // A damaged request may itself publish a secret, as a value.
     for (const Secret secret : Callers::kSecrets) {

@@ -40,7 +40,7 @@ struct ClientHost::Running {
   Bytes mirrored;
   leases::Revision judged;
   std::map<leases::Token, std::pair<client::Belief, std::vector<client::Belief>>> gangs;
-  std::list<client::Timer> gang_timers;
+  std::list<client::Timer> timers;
   bool has_stopped_waiting = false;
   Holdings holdings;
   std::size_t open_calls = 0;
@@ -107,11 +107,11 @@ CallPtr ClientHost::acquire_gang(const client::Holding& lease, std::vector<Bytes
   return call;
 }
 
+void ClientHost::run_at(Instant when, client::Timer::Action action) {
+  running_->timers.emplace_back(running_->connection.schedule(), std::move(action)).set(when);
+}
+
 client::GangCall::Port ClientHost::gang_port(const std::shared_ptr<Call>& call) {
-  const auto at = [this](Instant when, client::Timer::Action action) {
-    running_->gang_timers.emplace_back(running_->connection.schedule(), std::move(action))
-        .set(when);
-  };
   const auto on_list = [this, call](client::GangList list) {
     auto& [lease, members] = running_->gangs.at(list.lease);
     members.assign(list.members.size(), lease);
@@ -127,13 +127,46 @@ client::GangCall::Port ClientHost::gang_port(const std::shared_ptr<Call>& call) 
   };
   return {.write = std::bind_front(&client::Client::write, &running_->client),
           .read = std::bind_front(&client::Client::read, &running_->client),
-          .at = at,
+          .at = std::bind_front(&ClientHost::run_at, this),
           .is_unwanted = [this] { return running_->has_stopped_waiting; },
           .on_list = on_list,
           .on_failure =
               [this, call](const client::Reply& reply) {
                 ends(call)({reply.outcome, reply.result});
               }};
+}
+
+client::RecordPort ClientHost::record_port() {
+  return {.write = std::bind_front(&client::Client::write, &running_->client),
+          .read = std::bind_front(&client::Client::read, &running_->client),
+          .at = std::bind_front(&ClientHost::run_at, this),
+          .is_unwanted = [this] { return running_->has_stopped_waiting; },
+          .retry_for = settings_.retry_for};
+}
+
+client::ListHandler ClientHost::ends_list(client::ListHandler on_list) {
+  return [end = ends(open_call()), on_list = std::move(on_list)](client::RecordList list,
+                                                                 const client::Reply* failure) {
+    end(failure != nullptr ? *failure : client::Reply{client::Outcome::kDone, leases::RecordSlice{}});
+    on_list(std::move(list), failure);
+  };
+}
+
+CallPtr ClientHost::commit(client::CommitRequest request) {
+  const auto call = open_call();
+  client::commit(record_port(), std::move(request), now(), ends(call));
+  return call;
+}
+
+void ClientHost::list_records(const client::RecordQuery& query, std::uint32_t limit,
+                              client::ListHandler on_list) {
+  client::list_records(record_port(), query, limit, now(), ends_list(std::move(on_list)));
+}
+
+void ClientHost::await_record_changes(const client::RecordQuery& query, Duration wait,
+                                      client::ListHandler on_list) {
+  client::await_record_changes(record_port(), query, 20ms, now() + wait, now(),
+                               ends_list(std::move(on_list)));
 }
 
 CallPtr ClientHost::hand_off(client::Holding& holding) {

@@ -6,6 +6,7 @@
 #include "client/acquirer.h"
 #include "client/gang_call.h"
 #include "client/mirror.h"
+#include "client/record_calls.h"
 #include "client/watcher.h"
 #include "sim/process.h"
 
@@ -81,6 +82,11 @@ class ClientHost final : public Process, private client::Link, private client::O
   CallPtr transfer(client::Holding& holding, leases::Secret ticket_secret);
   CallPtr write(leases::Operation operation);
   CallPtr read(leases::Request request);
+  CallPtr commit(client::CommitRequest request);
+  void list_records(const client::RecordQuery& query, std::uint32_t limit,
+                    client::ListHandler on_list);
+  void await_record_changes(const client::RecordQuery& query, Duration wait,
+                            client::ListHandler on_list);
   // The next news for an observer.
   CallPtr next(const std::shared_ptr<client::Bookmark>& bookmark, Duration wait = 1h);
   // The next changes of a stream. It moves `range` on, which must outlive the call.
@@ -114,6 +120,9 @@ class ClientHost final : public Process, private client::Link, private client::O
   client::Claim claim_for(const std::shared_ptr<Call>& call, const Wish& wish);
 
   client::GangCall::Port gang_port(const std::shared_ptr<Call>& call);
+  client::RecordPort record_port();
+  client::ListHandler ends_list(client::ListHandler on_list);
+  void run_at(Instant when, client::Timer::Action action);
 
   void receive(const Packet& packet, Instant now) override;
   Instant advance(Instant now) override;

@@ -52,6 +52,12 @@ inline constexpr auto kProbeNames = std::to_array<std::string_view>({
     "history gone",
     "mirror compared",
     "watch from a made-up revision",
+    "committed",
+    "committed in parts",
+    "commit deferred",
+    "guard failed",
+    "records watched",
+    "history of records gone",
     "campaign won",
     "new leader observed",
 });

@@ -5,6 +5,7 @@
 
 #include "leases/machine/lease_machine.h"
 #include "leases/operations.h"
+#include "leases/versions.h"
 #include "protocol/entry.h"
 
 namespace tidelock::sim {
@@ -24,6 +25,7 @@ class Reference : private nopaxos::OutputSink {
       if (failed && failed->reason >= leases::Failed::Reason::kTooManyInFlight &&
           failed->reason != leases::Failed::Reason::kConditionFailed)
         return nullptr;
+      if (failed && is_unsupported(*failed)) return nullptr;  // It may run after the upgrade.
       return std::get_if<leases::Write>(&request);
     }
   };

@@ -4,6 +4,7 @@
 
 #include "sim/cluster.h"
 #include "sim/onlooker.h"
+#include "sim/record_users.h"
 #include "sim/subscriber.h"
 
 namespace tidelock::sim {
@@ -47,6 +48,7 @@ class Workload {
   std::vector<CallPtr> campaigns_;
   std::deque<Onlooker> onlookers_;
   std::optional<Subscriber> subscriber_;
+  std::optional<RecordUsers> records_;
   bool stopped_ = false;
 };
 

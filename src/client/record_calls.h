@@ -43,7 +43,8 @@ using ListHandler = std::function<void(RecordList, const Reply* failure)>;
 struct RecordQuery {
   Bytes space;
   leases::KeyRange keys;
-  leases::RecordRevision revision;  // A list is at this, and changes are after it. Zero: the newest.
+  leases::RecordRevision
+      revision;  // A list is at this, and changes are after it. Zero: the newest.
 };
 
 [[nodiscard]] leases::Problem find_problem_in(const RecordQuery& query);

@@ -32,10 +32,9 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
     unanswered_ = parts_ = static_cast<std::uint8_t>(parts.size());
     if (parts.empty()) return finish(now);
     for (std::uint8_t index = 0; index < parts_; ++index) {
-      port_.write(
-          RecordWrite{request_.space,
-                      RecordWrite::Stage{request_.upload, index, Bytes(parts[index])}},
-          now, std::bind_front(&CommitCall::on_staged, shared_from_this()));
+      port_.write(RecordWrite{request_.space,
+                              RecordWrite::Stage{request_.upload, index, Bytes(parts[index])}},
+                  now, std::bind_front(&CommitCall::on_staged, shared_from_this()));
     }
   }
 

@@ -175,10 +175,9 @@ class Follower : public Pager {
       return on_list_({std::move(page.records), page.at, page.more}, nullptr);
     }
     if (page.more) return read_on(now);
-    port_.at(std::min(now + interval_, until_),
-             [this, self = shared_from_this()](Instant at) {
-               port_.is_unwanted() ? on_list_({.at = query_.revision}, nullptr) : read_on(at);
-             });
+    port_.at(std::min(now + interval_, until_), [this, self = shared_from_this()](Instant at) {
+      port_.is_unwanted() ? on_list_({.at = query_.revision}, nullptr) : read_on(at);
+    });
   }
 
   Duration interval_{};

@@ -18,7 +18,8 @@ std::vector<DoubtedCommit> join_commits(std::span<const TailWrite> writes) {
   std::set<std::pair<ClientId, RequestNumber>> seen;
   for (const auto& [write, by, client, number, condition] : writes) {
     const auto* finish = std::get_if<RecordWrite::Finish>(&write.step);
-    if (finish == nullptr || (client != ClientId{} && !seen.emplace(client, number).second)) continue;
+    if (finish == nullptr || (client != ClientId{} && !seen.emplace(client, number).second))
+      continue;
     Bytes encoded;
     unsigned joined = 0;
     for (; joined < finish->parts; ++joined) {

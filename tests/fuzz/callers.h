@@ -149,7 +149,9 @@ class Callers : private nopaxos::OutputSink {
   }
 
   Bytes encoded_commit() {
-    const auto range = [&] { return below(2) == 0 ? KeyRange{name()} : KeyRange{prefix(), prefix()}; };
+    const auto range = [&] {
+      return below(2) == 0 ? KeyRange{name()} : KeyRange{prefix(), prefix()};
+    };
     Commit commit;
     if (below(4) == 1) commit.guards = {{range(), static_cast<unsigned>(below(3)), handle().token}};
     if (below(4) != 1) commit.changes = {Commit::Put{name(), Bytes(below(4) * 200, 'r')}};

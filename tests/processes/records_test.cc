@@ -38,12 +38,14 @@ TEST_F(ClusterRecords, TheCommandsKeepAnyBytesAndExitByTheAnswer) {
   EXPECT_THAT(patiently("put-record jobs k v"), Exits(2, "tidelock add-space"));
   ASSERT_THAT(patiently("add-space jobs --max-bytes 1000000"), Exits(0, "max_bytes=1000000"));
   const std::string as_client = " --key " + config.client_key.string();
-  EXPECT_THAT(patiently("put-record jobs k v" + as_client), Exits(2, "set-principal default --admin"));
+  EXPECT_THAT(patiently("put-record jobs k v" + as_client),
+              Exits(2, "set-principal default --admin"));
   EXPECT_THAT(patiently("add-space more" + as_client), Exits(2, "cluster key only"));
 
   EXPECT_THAT(patiently("get-record jobs job/1"), Exits(1, "no such record"));
   EXPECT_THAT(patiently("put-record jobs job/1 '' --if-revision 0"), Exits(0, "revision="));
-  EXPECT_THAT(patiently("put-record jobs job/1 x --if-revision 0 --json"), Exits(1, "\"conflict\""));
+  EXPECT_THAT(patiently("put-record jobs job/1 x --if-revision 0 --json"),
+              Exits(1, "\"conflict\""));
   EXPECT_THAT(patiently("put-record jobs job/1 x --if-held leader:1"), Exits(1, "does not hold"));
   EXPECT_THAT(patiently("put-record jobs job/1"), Exits(2, "give a value"));
   EXPECT_THAT(patiently("put-record jobs job/1 --file /dev/zero"), Exits(2, "over 65536 bytes"));
@@ -82,7 +84,8 @@ TEST_F(ClusterRecords, NoSwapIsLostOrRepeatedWhileServersCrashAndADiskIsReplaced
       const Record seen = own.space("jobs").get("count").wait().value().value();
       const std::string value(seen.version % 3 * 2000, 'v');
       Result<Committed> done = own.space("jobs").put("count", value, {seen.revision}).wait();
-      EXPECT_TRUE(done || done.failure().code == Failure::Code::kConflict) << done.failure().message;
+      EXPECT_TRUE(done || done.failure().code == Failure::Code::kConflict)
+          << done.failure().message;
       swaps += done ? 1 : 0;
     }
     return swaps;

@@ -147,7 +147,8 @@ client::RecordPort ClientHost::record_port() {
 client::ListHandler ClientHost::ends_list(client::ListHandler on_list) {
   return [end = ends(open_call()), on_list = std::move(on_list)](client::RecordList list,
                                                                  const client::Reply* failure) {
-    end(failure != nullptr ? *failure : client::Reply{client::Outcome::kDone, leases::RecordSlice{}});
+    end(failure != nullptr ? *failure
+                           : client::Reply{client::Outcome::kDone, leases::RecordSlice{}});
     on_list(std::move(list), failure);
   };
 }

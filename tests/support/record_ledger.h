@@ -133,7 +133,8 @@ class RecordLedger {
     }
     const auto* done = std::get_if<leases::Committed>(&result);
     Live live = space.live;
-    const std::vector made = changes_of(commit, done != nullptr ? done->revision : Revision{}, live);
+    const std::vector made =
+        changes_of(commit, done != nullptr ? done->revision : Revision{}, live);
     const bool fits = bytes_of(live) <= std::max(space.quota / 2, bytes_of(space.live));
     if (fits != (done != nullptr)) return "a commit is refused just when it passes the quota";
     if (done == nullptr) return {};

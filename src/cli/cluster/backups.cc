@@ -122,7 +122,8 @@ struct Restore {
            "Old servers whose machines cannot answer, such as 10.0.1.10:7400,10.0.2.10:7400")
         ->excludes(replica);
     app.footer(
-        "Like `init`, but the new cluster has the old one's principals and records, and goes on above\n"
+        "Like `init`, but the new cluster has the old one's principals and records, and goes on "
+        "above\n"
         "its tokens. It has no leases, and grants none until `shorten-wait`. Once it serves, give\n"
         "each principal a new key with `write-principal-key`.\n"
         "Stop the old cluster for good first. See docs/lifecycle.md.");
@@ -138,7 +139,8 @@ struct Restore {
     restore_disks(config, backup, made);
     report_unused_limits(config, backup);
     if (const std::size_t records = backup.state->records().live_records(); records > 0) {
-      warn("{} records have GONE BACK to their values in the backup, with a new revision\n", records);
+      warn("{} records have GONE BACK to their values in the backup, with a new revision\n",
+           records);
     }
     const std::string done = fmt::format(
         "restored replicas [{}]; once the cluster serves, get each principal's key, as with "

@@ -58,7 +58,8 @@ std::optional<std::filesystem::path> save_held_commits(std::span<const leases::T
     lines += commit_json(commit, tails.front().accounts).dump() + '\n';
   }
   if (lines.empty()) return std::nullopt;
-  const std::filesystem::path file = std::filesystem::absolute(fmt::format("held-commits-{}.jsonl", loss));
+  const std::filesystem::path file =
+      std::filesystem::absolute(fmt::format("held-commits-{}.jsonl", loss));
   seal::write_key_file(file, lines);  // Values may be secrets, and this may be their only copy.
   return file;
 }

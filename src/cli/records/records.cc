@@ -25,7 +25,8 @@ std::string read_value(const std::string& file) {
   std::istream& in = file == "-" ? std::cin : opened;
   std::string value(leases::kMaxRecordValue + 1, '\0');
   in.read(value.data(), std::ssize(value));
-  if (in) throw Error("{} has over {} bytes, which is the most for a value", file, value.size() - 1);
+  if (in)
+    throw Error("{} has over {} bytes, which is the most for a value", file, value.size() - 1);
   if (!in.eof() || in.bad()) throw Error("cannot read {}: {}", file, net::last_error());
   value.resize(in.gcount());
   return value;
@@ -43,8 +44,9 @@ struct Writing : InSpace {
   WriteOptions how;
 
   void declare_conditions(CLI::App& app) {
-    app.add_option("--if-revision", how.if_revision,
-                   "Exit 1 unless the record has not changed since this; with 0, unless it is absent")
+    app.add_option(
+           "--if-revision", how.if_revision,
+           "Exit 1 unless the record has not changed since this; with 0, unless it is absent")
         ->type_name("REVISION");
     add_condition(app, how.if_held);
     access.declare(app);

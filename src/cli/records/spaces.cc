@@ -8,10 +8,14 @@ namespace {
 using leases::RecordWrite;
 
 Json space_json(const SpaceInfo& space) {
-  return {{"space", space.name},           {"records", space.records},
-          {"revision", space.revision},    {"floor", space.floor},
-          {"live_bytes", space.live_bytes}, {"kept_bytes", space.kept_bytes},
-          {"max_bytes", space.max_bytes},  {"rate", space.rate}};
+  return {{"space", space.name},
+          {"records", space.records},
+          {"revision", space.revision},
+          {"floor", space.floor},
+          {"live_bytes", space.live_bytes},
+          {"kept_bytes", space.kept_bytes},
+          {"max_bytes", space.max_bytes},
+          {"rate", space.rate}};
 }
 
 struct ManagingSpace {

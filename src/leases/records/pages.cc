@@ -29,8 +29,8 @@ class Slicer {
     ++records_;
     const auto& [key, revision, created, version, value] = row->record;
     std::size_t length = key.size() + value.size();
-    for (const std::uint64_t number : {key.size(), revision.value, created.value, version,
-                                       value.size()}) {
+    for (const std::uint64_t number :
+         {key.size(), revision.value, created.value, version, value.size()}) {
       length += varint_size(number);
     }
     const std::size_t end = size_ + varint_size(length) + length;

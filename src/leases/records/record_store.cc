@@ -36,7 +36,9 @@ Result RecordStore::apply(const RecordWrite& write, const Condition* condition,
 
 Result RecordStore::read(const RecordRead& read) const {
   const Overloaded cases{
-      [&](const RecordRead::Describe& query) -> Result { return describe(read.space, query.after); },
+      [&](const RecordRead::Describe& query) -> Result {
+        return describe(read.space, query.after);
+      },
       [&](const auto& query) -> Result {
         const SpaceRow* space = find(read.space);
         if (space == nullptr) return no_such_space(read.space);
@@ -78,6 +80,17 @@ Spaces RecordStore::describe(ByteView prefix, ByteView after) const {
   return page;
 }
 
+std::optional<Failed> RecordStore::lack_of_room(ByteView name, std::uint64_t bytes) const {
+  for (const auto& [other, space] : by_name_) {
+    const std::uint64_t kept = index_of(*space).kept_bytes();
+    if (other != name) bytes += std::max(space->removed ? 0 : space->quota.bytes, kept);
+  }
+  if (bytes <= kMostBytes) return std::nullopt;
+  return Failed{Failed::Reason::kFull,
+                fmt::format("the spaces' quotas would be {} bytes in all; at most {} are allowed",
+                            bytes, kMostBytes)};
+}
+
 // A space begins at a new token, so no revision of an earlier one of its name passes for its own.
 Result RecordStore::add_space(const Bytes& name, const SpaceQuota& quota, const Leases& leases) {
   if (find(name) != nullptr) {
@@ -85,6 +98,7 @@ Result RecordStore::add_space(const Bytes& name, const SpaceQuota& quota, const 
   }
   const auto removed = by_name_.find(name);
   if (removed == by_name_.end() && spaces_.size() >= kMaxSpaces) return full("spaces", kMaxSpaces);
+  if (auto failure = lack_of_room(name, quota.bytes)) return *failure;
   const SpaceRow& space = removed != by_name_.end() ? *removed->second : spaces_.add({name});
   index(space);
   SpaceRow& edited = spaces_.edit(space);
@@ -107,12 +121,16 @@ Result RecordStore::change_space(const SpaceRow& space, const RecordWrite& write
       return invalid(fmt::format("the space's records take {} bytes; its quota must be twice that",
                                  index.live_bytes()));
     }
+    if (set->bytes > space.quota.bytes) {
+      if (auto failure = lack_of_room(space.name, *set->bytes)) return *failure;
+    }
     SpaceRow& edited = spaces_.edit(space);
     edited.quota = {set->bytes.value_or(space.quota.bytes), set->rate.value_or(space.quota.rate)};
     edited.paid_until = now_;
   } else {
     if (!index.live().empty()) {
-      return invalid(fmt::format("the space has {} records; delete them first", index.live().size()));
+      return invalid(
+          fmt::format("the space has {} records; delete them first", index.live().size()));
     }
     SpaceRow& edited = spaces_.edit(space);
     edited.floor = space.revision;

@@ -22,6 +22,8 @@ namespace tidelock::leases {
 // with the leases, and no operation on a lease comes here. See journal/records.md.
 class RecordStore {
  public:
+  static constexpr std::uint64_t kMostBytes = 8ULL << 30;  // The quotas of all spaces together.
+
   struct Leases {
     absl::FunctionRef<Token()> draw_token;  // Called at most once in a write, before any change.
     absl::FunctionRef<bool(const Condition&)> is_met;
@@ -75,6 +77,7 @@ class RecordStore {
   [[nodiscard]] SpaceInfo describe(const SpaceRow& space) const;
   [[nodiscard]] Spaces describe(ByteView prefix, ByteView after) const;
 
+  [[nodiscard]] std::optional<Failed> lack_of_room(ByteView name, std::uint64_t bytes) const;
   Result add_space(const Bytes& name, const SpaceQuota& quota, const Leases& leases);
   Result change_space(const SpaceRow& space, const RecordWrite& write);
   Result stage(const SpaceRow& space, const RecordWrite::Stage& stage);

@@ -11,8 +11,8 @@ namespace {
 
 using Shapes = std::array<TableShape, 3>;
 
-// Far more than a machine's memory could hold.
-constexpr std::size_t kMostRows = std::size_t{1} << 30;
+// A history can pass its quota for a moment, so this leaves plenty of room.
+constexpr std::size_t kMostRows = 3 * RecordStore::kMostBytes / kBytesPerVersion;
 
 }  // namespace
 
@@ -116,9 +116,9 @@ std::uint64_t RecordStore::fingerprint(
   include(parts_.rows(), whole);
   include(versions_, [&](Position position, const Version& row) {
     const Record& record = row.record;
-    wire::put(bytes, std::array<std::uint64_t, 7>{position, row.space, row.place,
-                                                  record.revision.value, record.created.value,
-                                                  record.version, row.digest});
+    wire::put(bytes,
+              std::array<std::uint64_t, 7>{position, row.space, row.place, record.revision.value,
+                                           record.created.value, record.version, row.digest});
   });
   return sum;
 }

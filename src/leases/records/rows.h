@@ -33,7 +33,8 @@ struct SavedVersion {
   static constexpr StoreRow kStoreRow = StoreRow::kVersion;
 
   Position space = 0;
-  std::uint32_t place = 0;  // Among its commit's changes, from 1. Zero once it has left the history.
+  std::uint32_t place =
+      0;  // Among its commit's changes, from 1. Zero once it has left the history.
   Record record;
 
   [[nodiscard]] bool is_deletion() const { return record.version == 0; }

@@ -92,7 +92,8 @@ Result ReceiptTable::run_once(PrincipalId owner, const Quota& quota, const Relay
   return go_on(*found, relay, execute);
 }
 
-// Only a call that waits, in line, for the cluster to begin granting or to commit, has a further step.
+// Only a call that waits, in line, for the cluster to begin granting or to commit, has a further
+// step.
 Result ReceiptTable::go_on(const Receipt& receipt, const Relay& relay, Execute execute) {
   const Result latest = wire::decode<Result>(receipt.result).value_or(NotExecuted{});
   const bool asks_anew = wait_of(relay.operation) > 0ms;

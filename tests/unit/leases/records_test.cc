@@ -48,7 +48,8 @@ class RecordStory : public Story {
   }
   Result commit(const Commit& commit) {
     Result last;
-    for (const RecordWrite& step : steps_of("s", commit, {++service.last_unique})) last = write(step);
+    for (const RecordWrite& step : steps_of("s", commit, {++service.last_unique}))
+      last = write(step);
     return last;
   }
   Token put(const Bytes& key, const Bytes& value = "v") {
@@ -63,10 +64,11 @@ class RecordStory : public Story {
   }
 
   // The first slice, with the bytes of the whole page. `between` runs before each other slice.
-  RecordSlice page(auto query, const std::function<void()>& between = [] {}) {
+  RecordSlice page(
+      auto query, const std::function<void()>& between = [] {}) {
     auto whole = as<RecordSlice>(service.send(RecordRead{"s", query}));
-    for (query.at = whole.at; whole.bytes.size() == (query.offset += kSliceBytes) &&
-                              whole.bytes.size() < whole.size;) {
+    for (query.at = whole.at;
+         whole.bytes.size() == (query.offset += kSliceBytes) && whole.bytes.size() < whole.size;) {
       between();
       whole.bytes += as<RecordSlice>(service.send(RecordRead{"s", query})).bytes;
     }
@@ -74,7 +76,8 @@ class RecordStory : public Story {
     whole.bytes.resize(std::min<std::size_t>(whole.bytes.size(), whole.size));
     return whole;
   }
-  std::vector<Record> list(Token at = {}, const std::function<void()>& between = [] {}) {
+  std::vector<Record> list(
+      Token at = {}, const std::function<void()>& between = [] {}) {
     std::vector<Record> all;
     for (Bytes from;; ++pages) {
       const RecordSlice got = page(RecordRead::List{{from, 0}, at, 0, 0}, between);
@@ -210,7 +213,9 @@ TEST(RecordRequests, TheLargestPartTravelsInOneSmallDatagram) {
   const RecordWrite step{Bytes(kMaxSpaceName, 's'),
                          RecordWrite::Finish{{}, kMaxCommitParts, Bytes(kMaxCommitPart, 'p')}};
   const IdempotencyKey key{.date = {~0ULL >> 1}};
-  const Request largest = Write{{~0ULL >> 1}, {~0ULL >> 8}, {~0ULL >> 9},
+  const Request largest = Write{{~0ULL >> 1},
+                                {~0ULL >> 8},
+                                {~0ULL >> 9},
                                 Relay{step, key, Condition{"", {~0ULL >> 1}}, Bytes(16, 'h')}};
   EXPECT_LE(wire::encode(largest).size(), 1040);
   EXPECT_LE(cost_of(wire::encode(largest)), kMaxRequestCost);
@@ -353,7 +358,10 @@ TEST_F(RecordStory, ASpaceIsRemovedOnlyWhenEmptyAndItsSuccessorHasNoneOfItsHisto
 
 TEST_F(RecordStory, SpacesAreListedInPagesUpToTheirLimit) {
   const auto name = [](int i) { return numbered(i) + Bytes(kMaxSpaceName - 6, 'n'); };
-  for (int i = 1; i < 1000; ++i) ASSERT_TRUE(is<Spaces>(write({name(i), RecordWrite::Add{}})));
+  for (int i = 1; i < 1000; ++i) {
+    ASSERT_TRUE(is<Spaces>(write({name(i), RecordWrite::Add{{8 << 20}}})));
+  }
+  EXPECT_THAT(write({"s", RecordWrite::Set{1 << 30}}), FailsAs(Reason::kFull, "bytes in all"));
   EXPECT_THAT(write({"t", RecordWrite::Add{}}), FailsAs(Reason::kFull, "1000 spaces"));
   int count = 0;
   for (Spaces page{{{}}, true}; page.more; count += static_cast<int>(page.spaces.size())) {
@@ -366,7 +374,9 @@ TEST_F(RecordStory, SpacesAreListedInPagesUpToTheirLimit) {
 // the same as its donor.
 TEST_F(SmallSpace, RandomCommitsAgreeWithTheLedgerAndSurviveSnapshots) {
   std::mt19937 random(2);
-  const auto key = [&] { return Bytes(1 + random() % 2, "\0a\xff"[random() % 3]) + char(random() % 5); };
+  const auto key = [&] {
+    return Bytes(1 + random() % 2, "\0a\xff"[random() % 3]) + char(random() % 5);
+  };
   const auto range = [&] {
     const auto [from, end] = std::minmax({key(), key()});
     return random() % 2 == 0 ? KeyRange{from} : KeyRange{from, random() % 8 == 0 ? "" : end};
@@ -378,8 +388,10 @@ TEST_F(SmallSpace, RandomCommitsAgreeWithTheLedgerAndSurviveSnapshots) {
       made.guards.push_back({range(), static_cast<std::uint32_t>(random() % 2), seen});
     }
     for (auto left = random() % 4; left > 0; --left) {
-      if (random() % 5 == 0) made.changes.emplace_back(RecordDelete{range()});
-      else made.changes.emplace_back(RecordPut{key(), Bytes(random() % 3000, char(random()))});
+      if (random() % 5 == 0)
+        made.changes.emplace_back(RecordDelete{range()});
+      else
+        made.changes.emplace_back(RecordPut{key(), Bytes(random() % 3000, char(random()))});
     }
     commit(made);
     if (random() % 20 == 0) write({"s", RecordWrite::Stage{{random()}, 0, "never finished"}});
@@ -433,8 +445,8 @@ TEST_F(RecordStory, ALossKeepsTheRecordsAboveEveryEarlierRevision) {
   const Token lost = put("lost");
 
   const Limits after{.counts_from = 1'000'000};
-  ASSERT_TRUE(restore_into(service.machine,
-                           backup.successor_snapshot(after, LeaseMachine::Keys::kNew)));
+  ASSERT_TRUE(
+      restore_into(service.machine, backup.successor_snapshot(after, LeaseMachine::Keys::kNew)));
   const Token renewed{after.counts_from};
   EXPECT_EQ(wire::encode(list()),
             wire::encode(std::vector{Record{"kept", renewed, created, 2, Bytes(5000, 'v')}}));

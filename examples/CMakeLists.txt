@@ -12,6 +12,9 @@ find_package(SQLite3 REQUIRED)
 add_executable(gang gang.cc)
 target_link_libraries(gang PRIVATE tidelock::tidelock)
 
+add_executable(job_queue job_queue.cc)
+target_link_libraries(job_queue PRIVATE tidelock::tidelock)
+
 add_executable(runner runner.c)
 target_link_libraries(runner PRIVATE tidelock::c)
 

@@ -12,7 +12,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | The journal is not compressed | built |
 | Lanes by name | to come. Tokens may then differ by larger steps. |
 | One bit of doubt in each batch | to come. The batch's mark has seven free bits. |
-| Permanent records, committed in parts | to come. A part is an ordinary request. |
+| Permanent records, committed in parts | [built](records.md), without the anchors that etcd's leases need. A part is an ordinary request. |
 | Compact `Forward`s and `Answers` | designed below. They need no cluster version. |
 | Messages in pieces, for a small MTU | decided below. It needs no format of the log. |
 

@@ -46,6 +46,34 @@ TEST_F(Examples, TheSchedulerHandsAMachineToTheSecondGangOnlyAfterTheFirst) {
   EXPECT_THAT(client->list("").wait()->names, testing::IsEmpty());
 }
 
+TEST_F(Examples, TheJobQueuesSuccessorAdoptsItsJobsAfterAKill) {
+  ASSERT_THAT(tidelock("add-space jobs --timeout 60s"), Exits(0, ""));
+  ASSERT_THAT(tidelock("set-principal default --admin jobs --timeout 60s"), Exits(0, ""));
+  const Space jobs = client->space("jobs");
+  for (const std::string job : {"a", "b", "c", "d", "e"}) {
+    jobs.put("queued/" + job, "run " + job).wait().value();
+  }
+  const std::string command = fmt::format("exec '" BUILD "/job_queue' '{}' 2>&1", file.string());
+  Shell first(command);
+  ASSERT_THAT(first.line(), HasSubstr("elected"));
+  Shell second(command);
+  for (int job = 0; job < 4; ++job) ASSERT_THAT(first.line(), HasSubstr("started"));
+  const Token before = client->get("machine/0").wait()->holders.at(0).token;
+  Pending<Lease> rival = client->acquire("machine/0", {.ttl = 1min, .wait = 5min});
+
+  first.signal(SIGKILL);
+  ASSERT_THAT(second.line(), HasSubstr("elected"));
+  for (int job = 0; job < 4; ++job) ASSERT_THAT(second.line(), HasSubstr("adopted"));
+  const NameInfo machine = client->get("machine/0").wait().value();
+  EXPECT_TRUE(machine.holders.at(0).token > before && machine.waiter_count == 1);
+
+  jobs.erase("running/b").wait().value();
+  EXPECT_THAT(second.line(), HasSubstr("b has ended"));
+  EXPECT_THAT(second.line(), HasSubstr("started e on machine/1"));
+  EXPECT_THAT(jobs.get("running/e").wait().value().value().value, testing::EndsWith(" run e"));
+  second.signal(SIGKILL);
+}
+
 TEST_F(Examples, APausedHolderCorruptsOnlyTheStoreThatChecksNoTokens) {
   EXPECT_THAT(output_of("'" BUILD "/fenced_store' tidelock.toml"),
               ContainsRegex("Without the check.*deposits 60, balance 10: CORRUPTED.*"

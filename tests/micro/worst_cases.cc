@@ -213,6 +213,50 @@ void dead_gangs(Stopwatch& stopwatch) {
   for (int i = 0; i < 10; ++i) rig.write(0, confirm, "confirm the largest gang behind a dead one");
 }
 
+void commit(Rig& rig, const Commit& commit, const std::string& what = {}) {
+  Bytes rest = wire::encode(commit);
+  std::uint8_t parts = 0;
+  for (; rest.size() > kMaxCommitPart; rest.erase(0, kMaxCommitPart)) {
+    rig.write(0, RecordWrite{"s", RecordWrite::Stage{{}, parts++, rest.substr(0, kMaxCommitPart)}},
+              what.empty() ? what : "stage a part");
+  }
+  std::get<Committed>(rig.write(0, RecordWrite{"s", RecordWrite::Finish{{}, parts, rest}}, what));
+}
+
+void full_space(Stopwatch& stopwatch) {
+  constexpr std::size_t kKeys = 80'000;
+  Rig rig(stopwatch, 1);
+  rig.machine.configure(first_config({.max_ttl = 24h}));
+  rig.write(0, RecordWrite{"s", RecordWrite::Add{{.rate = kUnlimited}}});
+  std::mt19937_64 random;
+  const auto key = [&] { return fmt::format("cluster/jobs/{:012}", random() % kKeys); };
+  const Bytes value(100, 'v');
+  for (std::size_t i = 0; i < 4 * kKeys; ++i) {
+    commit(rig, {.changes = {Commit::Put{key(), value}}},
+           i > 3 * kKeys ? "put 100 bytes, in a space that is at its quota" : "");
+  }
+  const auto space = [&] {
+    return std::get<Spaces>(rig.send(RecordRead{"s", RecordRead::Describe{}})).spaces[0];
+  };
+  for (int i = 0; i < 2000; ++i) {
+    const RecordRevision old = space().floor + random() % 1000;
+    rig.send(RecordRead{"s", RecordRead::List{{key()}, {}, 0, 0}}, "get a record");
+    rig.send(RecordRead{"s", RecordRead::List{{key(), 0}, {}, 0, 0}}, "list a page of records");
+    rig.send(RecordRead{"s", RecordRead::List{{key(), 0}, old, 0, 0}}, "the same, at the floor");
+    rig.send(RecordRead{"s", RecordRead::Changes{{"", 0}, old}}, "watch a page of records");
+  }
+  for (int i = 0; i < 50; ++i) {
+    const auto nth = [&](int n) { return fmt::format("cluster/jobs/{:012}", 1024 * i + n); };
+    commit(rig, {.changes = {Commit::Delete{{nth(0), nth(1024)}}}}, "delete 1,024 records");
+    commit(rig, {.changes = {Commit::Put{"large", Bytes(kMaxRecordValue, 'v')}}}, "put 64 KiB");
+    Commit many;
+    for (int n = 0; n < 1024; ++n) many.changes.emplace_back(Commit::Put{nth(n), "v"});
+    commit(rig, many, "put 1,024 records");
+  }
+  rig.write(0, RecordWrite{"s", RecordWrite::Compact{space().revision}});
+  rig.pass(2s, "the history of a full space is freed");
+}
+
 }  // namespace
 }  // namespace tidelock::leases
 
@@ -232,7 +276,8 @@ int main(int argc, char** argv) {
                                        {"many_clients", many_clients},
                                        {"scheduling", scheduling},
                                        {"largest_gangs", largest_gangs},
-                                       {"dead_gangs", dead_gangs}}) {
+                                       {"dead_gangs", dead_gangs},
+ {"full_space", full_space}}) {
     if (!only.empty() && only != name) continue;
     Stopwatch stopwatch;
     for (int run = 0; run < runs; ++run, stopwatch.next_run()) scenario(stopwatch);

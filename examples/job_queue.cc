@@ -78,8 +78,8 @@ class Term {
       if (held != machines_.end() && held->second.standing() != tidelock::Standing::kLost) continue;
       machines_.erase(job_of(record));
       const auto saved = tidelock::Handle::parse(Placement::parse(record.value).handle);
-      adoptions.emplace_back(&record,
-                             client_.adopt(saved.value_or(tidelock::Handle{}), {.if_held = leads_}));
+      adoptions.emplace_back(
+          &record, client_.adopt(saved.value_or(tidelock::Handle{}), {.if_held = leads_}));
     }
     for (auto& [record, adoption] : adoptions) {
       const std::string job = job_of(*record);
@@ -137,7 +137,8 @@ class Term {
 // It exits at any failure that it does not expect. Have it started again, as a candidate.
 int main(int argc, char** argv) try {
   tidelock::Client client({.config_file = argc > 1 ? argv[1] : "local/tidelock.toml"});
-  const tidelock::Leadership office = client.campaign("job-queue", {.ttl = kTermTtl}).wait().value();
+  const tidelock::Leadership office =
+      client.campaign("job-queue", {.ttl = kTermTtl}).wait().value();
   say("elected with token ", office.token());
   for (Term term(client, office.token()); office.standing() != tidelock::Standing::kLost;) {
     term.step();

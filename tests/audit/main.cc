@@ -50,12 +50,14 @@ int run(int argc, char** argv) {
   std::uint64_t seed = 0;
   bool with_keeper = false;
   bool with_successors = false;
+  bool with_records = false;
   CLI::App* fight = add_client("record", "Fight over leases until SIGTERM", [&](History& history) {
-    record(config_file, history, seed, with_keeper, with_successors);
+    record(config_file, history, seed, with_keeper, with_successors, with_records);
   });
   fight->add_option("--seed", seed, "Chooses the calls");
   fight->add_flag("--keeper", with_keeper, "Also leave hundreds of leases to keep-alives");
   fight->add_flag("--successors", with_successors, "Also adopt, preempt and cordon");
+  fight->add_flag("--records", with_records, "Also swap records, in a space named audit");
   Holding holding;
   CLI::App* hold = add_client("hold", "Keep leases until SIGTERM", [&](History& history) {
     holding.author = author;

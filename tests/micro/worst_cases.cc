@@ -277,7 +277,7 @@ int main(int argc, char** argv) {
                                        {"scheduling", scheduling},
                                        {"largest_gangs", largest_gangs},
                                        {"dead_gangs", dead_gangs},
- {"full_space", full_space}}) {
+                                       {"full_space", full_space}}) {
     if (!only.empty() && only != name) continue;
     Stopwatch stopwatch;
     for (int run = 0; run < runs; ++run, stopwatch.next_run()) scenario(stopwatch);

@@ -41,6 +41,11 @@ import (
 //	gang          the lease Token had asked for HolderCount names, and was given Holders
 //	member_after  a validation of the member Presented, after its gang's release or transfer; Token is zero if it failed
 //
+// These are for records.go. Name is a key, Value and Size describe a value, and Token is its revision:
+//
+//	put, put_unknown, put_refused  a put; if it Swaps, Presented was its if_revision
+//	record_read, record_change     a list, or Watcher, showed the record with the version Revision
+//
 // A history for P7 and P8 has no calls, but
 //
 //	holder      from Sent on, the process Client held HolderCount leases, which its library renews
@@ -86,6 +91,9 @@ type Event struct {
 	Revision uint64   `json:",omitempty"`
 	Ends     uint64   `json:",omitempty"`
 	Tokens   []uint64 `json:",omitempty"`
+
+	Swaps bool `json:",omitempty"`
+	Size  int  `json:",omitempty"`
 
 	Outage  bool `json:",omitempty"`
 	Refused *int `json:",omitempty"`

@@ -84,6 +84,7 @@ func summarize(h History) {
 		len(h.all("belief")), len(h.all("change")), len(unwittingGrants(h)))
 	fmt.Printf("%d leases were dropped beside others that were kept alive\n", len(h.all("overdue")))
 	fmt.Printf("%d adoptions, %d cordons, %d gangs\n", len(h.all("adopted")), len(h.all("cordoned")), len(h.all("gang")))
+	fmt.Printf("%d puts of records, %d refused, %d unknown\n", len(h.all("put")), len(h.all("put_refused")), len(h.all("put_unknown")))
 	fmt.Printf("%d faults, %d demands for progress, the longest met in %d ms\n",
 		len(h.all("fault")), len(h.all("progress")), longest/1e6)
 	fmt.Printf("%d renewals shared a request; of each outage there counted:", sharedRenewals(h))

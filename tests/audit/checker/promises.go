@@ -27,6 +27,10 @@ var promises = append([]promise{
 	{"P6 tokens rise", tokensRise, []forgery{reuseToken, swapTokens}},
 	{"P6 one believer", oneBeliever, []forgery{believeTooLong}},
 	{"observers see the leader", observersAgree, []forgery{seeFormerLeader, seeStranger, seeNobody}},
+	{"records are what was put", recordsAreWhatWasPut, []forgery{tearValue, disownPut, putTwice}},
+	{"records keep one order", recordsKeepOneOrder, []forgery{losePut}},
+	{"a swap binds", swapsBind, []forgery{ignoreRevision}},
+	{"watchers of records miss nothing", recordWatchersMissNothing, []forgery{skipVersion}},
 }, schedulingPromises...)
 
 var schedulingPromises = []promise{

@@ -8,6 +8,7 @@
 #include "audit/nemesis/disks.h"
 #include "audit/nemesis/episode.h"
 #include "audit/recorder/recorder.h"
+#include "audit/recorder/swapper.h"
 #include "base/error.h"
 #include "support/admin_right.h"
 
@@ -51,10 +52,16 @@ class Nemesis {
         stage_{.cluster = cluster_, .load = load_, .may_mount = may_mount} {
     await_health();
     support::give_admin_right(cluster_.config());
+    // It is small, so that its floor keeps rising.
+    api::Administrator(cluster_.config(), seal::read_keyring(cluster_.config().cluster_key), 60s)
+        .change_space({kAuditsSpace, leases::RecordWrite::Add{{.bytes = 1 << 20}}})
+        .wait()
+        .value();
     for (int i = 0; i < kRecorders; ++i) {
-      recorders_.push_back(spawn(
-          {.arguments = {"record", file_, ordeal.folder / "history", fmt::format("client-{}", i),
-                         "--keeper", "--successors", "--seed", std::to_string(dice_.roll())}}));
+      recorders_.push_back(
+          spawn({.arguments = {"record", file_, ordeal.folder / "history",
+                               fmt::format("client-{}", i), "--keeper", "--successors", "--records",
+                               "--seed", std::to_string(dice_.roll())}}));
     }
     stage_.clients = recorders_;
   }

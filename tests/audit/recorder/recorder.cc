@@ -11,6 +11,7 @@
 #include "audit/recorder/keeper.h"
 #include "audit/recorder/scheduler.h"
 #include "audit/recorder/successor.h"
+#include "audit/recorder/swapper.h"
 
 namespace tidelock::audit {
 namespace {
@@ -57,7 +58,7 @@ void count(Witness& witness, const std::string& prefix, auto settled) {
 }  // namespace
 
 void record(const std::filesystem::path& config_file, History& history, std::uint64_t seed,
-            bool with_keeper, bool with_successors) {
+            bool with_keeper, bool with_successors, bool with_records) {
   const sigset_t stop = block_sigterm();
   Dice dice(seed);
   std::list<Witness> witnesses;
@@ -88,9 +89,15 @@ void record(const std::filesystem::path& config_file, History& history, std::uin
     });
   }
   for (const Millis timeout : kTimeouts) {
-    Witness& witness = witnesses.emplace_back(
-        ClientOptions{.config_file = config_file, .retry_for = timeout, .resolve_for = 3 * timeout},
-        history);
+    const ClientOptions options{
+        .config_file = config_file, .retry_for = timeout, .resolve_for = 3 * timeout};
+    if (with_records) {
+      contenders.emplace_back(
+          [&history, options, own_seed = seed + timeout.count()](const std::stop_token& token) {
+            swap_records(options, history, own_seed, token);
+          });
+    }
+    Witness& witness = witnesses.emplace_back(options, history);
     for (int i = 0; i < kContendersPerClient; ++i) {
       contenders.emplace_back([&witness, own_seed = dice.roll()](const std::stop_token& token) {
         for (Contender contender(witness, own_seed); !token.stop_requested();) contender.act();

@@ -16,7 +16,7 @@ inline constexpr Millis kKeptFor = std::chrono::hours(12);
 
 // Runs a few clients, which fight over leases until this process gets SIGTERM.
 void record(const std::filesystem::path& config_file, History& history, std::uint64_t seed,
-            bool with_keeper, bool with_successors);
+            bool with_keeper, bool with_successors, bool with_records);
 
 // Probes ten times a second, with the default timeouts, until this process gets SIGTERM.
 void probe(const std::filesystem::path& config_file, History& history);

@@ -271,10 +271,11 @@ TEST_F(SmallSpace, TheQuotaRaisesTheFloorAndTimeNeverDoes) {
   EXPECT_FALSE(is_gone_at(first));
   for (int i = 0; i < 1000; ++i) {
     i % 3 == 0 ? void(erase({numbered(i - 1)})) : void(put(numbered(i % 3 == 1 ? 0 : i)));
-    ASSERT_LE(info().kept_bytes, 64 << 10);
+    ASSERT_LE(info().kept_bytes, 80 << 10);  // Forgetting a key's first put frees nothing.
   }
+  service.pass(kTick);
   const SpaceInfo now = info();
-  EXPECT_GT(now.kept_bytes, 60 << 10);
+  EXPECT_TRUE(now.kept_bytes > 60 << 10 && now.kept_bytes <= 64 << 10);
   EXPECT_TRUE(is_gone_at(now.floor.previous()) && is_gone_after(now.floor.previous()));
   EXPECT_TRUE(agrees(list(now.floor), now.floor));
   EXPECT_EQ(wire::encode(changes_after(now.floor)),

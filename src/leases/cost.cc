@@ -57,9 +57,19 @@ std::size_t work_of_keep_alive(const KeepAlive& request) {
          std::min(request.joins.size(), kMaxJoins) / 8;
 }
 
+// A page's later slices find its rows in the cache.
 std::size_t work_of_read(const RecordRead& read) {
-  const auto* list = std::get_if<RecordRead::List>(&read.query);
-  return list != nullptr && !list->keys.prefix ? 2 : 8;
+  return std::visit(Overloaded{
+                        [](const RecordRead::List& list) -> std::size_t {
+                          if (!list.keys.prefix) return 2;
+                          return list.offset > 0 ? 4 : 32;
+                        },
+                        [](const RecordRead::Changes& changes) -> std::size_t {
+                          return changes.offset > 0 ? 4 : 8;
+                        },
+                        [](const RecordRead::Describe&) -> std::size_t { return 8; },
+                    },
+                    read.query);
 }
 
 }  // namespace

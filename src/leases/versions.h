@@ -17,8 +17,8 @@ namespace tidelock::leases {
 [[nodiscard]] nopaxos::ClusterVersion version_needed(const Operation& operation);
 [[nodiscard]] nopaxos::ClusterVersion version_needed(const Request& request);
 
-// Decodes a logged request. Below version 4, one that needs it is malformed, as it is for release
-// 0.4.0: replicas compare a hash of their answers to all the writes that they could decode.
+// Decodes a logged request. One that needs version 3 or later is malformed below that, as it is for
+// the releases before: replicas compare a hash of their answers to all the writes that they decode.
 [[nodiscard]] bool decode_request(ByteView bytes, nopaxos::ClusterVersion version,
                                   Request& request);
 

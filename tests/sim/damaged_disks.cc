@@ -173,6 +173,7 @@ void cut_power_between_writes(Cluster& cluster) {
 void live_with_damaged_disks(Cluster& cluster) {
   World& world = cluster.world();
   Workload workload(cluster);
+  workload.use_records();
   const auto calm_down = [&] {
     world.network.drop_stragglers();
     cluster.run_for(world.random.between(200ms, 600ms));

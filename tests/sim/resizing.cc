@@ -162,6 +162,7 @@ void remove_replica(Cluster& cluster, nopaxos::ReplicaIndex place) {
 void live_while_resizing(Cluster& cluster) {
   cluster.provide_machines(nopaxos::kMaxReplicas);
   Workload workload(cluster);
+  workload.use_records();
   Resizer resizer(cluster);
   Nemesis nemesis(cluster);
   nemesis.limit_damage([&](const ReplicaHost& host) { return resizer.allows_damage_to(host); });

@@ -129,6 +129,7 @@ class Tearer {
 void live_through_torn_changes(Cluster& cluster) {
   cluster.provide_machines(nopaxos::kMaxReplicas);
   Workload workload(cluster);
+  workload.use_records();
   Tearer tearer(cluster);
   for (int episode = 0; episode < kTornEpisodes; ++episode) tearer.play_episode();
   workload.stop();

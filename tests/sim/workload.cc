@@ -21,7 +21,6 @@ Workload::Workload(Cluster& cluster) : world_(cluster.world()), random_(world_.r
                           leases::Watch{random_.one_of<Bytes>({"", "n0"})});
   onlookers_.emplace_back(world_, *clients_.back(), leases::Get{"n0"});
   subscriber_.emplace(world_, *clients_.back(), random_.one_of<Bytes>({"", "n", "n0"}));
-  records_.emplace(world_, *clients_.back());
   for (std::size_t i = 0; i < world_.plan.ballast; ++i) {
     const leases::Terms terms{.ttl = 1h, .value = Bytes(leases::kMaxValue, 'v')};
     clients_.front()->write(leases::Acquire{fmt::format("ballast/{}", i), {}, terms});
@@ -52,7 +51,7 @@ void Workload::think(ClientHost& client) {
 }
 
 void Workload::act(ClientHost& client) {
-  if (random_.chance(0.12)) return records_->act(client, any_wish().condition);
+  if (records_ && random_.chance(0.12)) return records_->act(client, any_wish().condition);
   if (random_.chance(0.06)) return gang_up(client);
   if (random_.chance(0.12)) {
     return random_.chance(0.6) ? pass_on(client) : schedule(client);

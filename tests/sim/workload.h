@@ -15,6 +15,8 @@ class Workload {
   explicit Workload(Cluster& cluster);
   Workload(const Workload&) = delete;
 
+  // A story that depends on the size of its snapshots goes without.
+  void use_records() { records_.emplace(world_, *clients_.back()); }
   // No new calls, and no more renewals.
   void stop();
   [[nodiscard]] bool all_calls_ended() const;

@@ -27,10 +27,11 @@ class Slicer {
     ++looked_at_;
     if (row == nullptr) return;
     ++records_;
-    const auto& [key, revision, created, version, value] = row->record;
+    const ByteView key = row->key->text();
+    const ByteView value = row->value;
     std::size_t length = key.size() + value.size();
     for (const std::uint64_t number :
-         {key.size(), revision.value, created.value, version, value.size()}) {
+         {key.size(), row->revision.value, row->created.value, row->version, value.size()}) {
       length += varint_size(number);
     }
     const std::size_t end = size_ + varint_size(length) + length;
@@ -40,7 +41,7 @@ class Slicer {
     }
     append_numbers({length, key.size()});
     append(key);
-    append_numbers({revision.value, created.value, version, value.size()});
+    append_numbers({row->revision.value, row->created.value, row->version, value.size()});
     append(value);
   }
 
@@ -89,18 +90,17 @@ Result read_page(const RecordRead::List& list, const SpaceRow& space, const Spac
   if (at > space.revision) return above_revision(at, space.revision);
   Slicer slicer(list.offset);
   if (!list.keys.prefix) {
-    const Version* row = index.version_at(list.keys.from, at);
-    if (row != nullptr && !row->is_deletion()) slicer.add(row);
+    if (const RecordKey* key = index.find(list.keys.from)) slicer.add(key->at(at));
     return slicer.finish(at, false);
   }
   ByteView next;
-  index.scan(list.keys.from, at, [&](ByteView key, const Version* row) {
-    if (slicer.is_done() || !list.keys.contains(key)) return false;
+  index.scan(list.keys.from, at, [&](const RecordKey& key) {
+    if (slicer.is_done() || !list.keys.contains(key.text())) return false;
     if (slicer.page_is_full() || (list.limit != 0 && slicer.records() == list.limit)) {
-      next = key;
+      next = key.text();
       return false;
     }
-    slicer.add(row);
+    slicer.add(key.at(at));
     return true;
   });
   return slicer.finish(at, !next.empty(), next);
@@ -119,7 +119,7 @@ Result read_page(const RecordRead::Changes& changes, const SpaceRow& space,
     if (revision > last || slicer.is_done()) break;
     if (revision > through && slicer.page_is_full()) return slicer.finish(through, true);
     through = revision;
-    slicer.add(changes.keys.contains(change->second->record.key) ? change->second : nullptr);
+    slicer.add(changes.keys.contains(change->second->key->text()) ? change->second : nullptr);
   }
   return slicer.finish(std::max(after, last), false);
 }

@@ -15,7 +15,7 @@ std::optional<Bytes> PartTable::join(Position space, UploadId upload, unsigned c
   auto part = by_id_.lower_bound({space, upload, 0});
   for (unsigned index = 0; index < count; ++index, ++part) {
     if (part == by_id_.end() || part->first != Id(space, upload, index)) return std::nullopt;
-    joined += part->second->bytes;
+    joined += part->second->bytes.view();
   }
   return joined;
 }

@@ -176,19 +176,10 @@ std::size_t RecordStore::sweep(const SpaceRow& space, std::size_t steps) {
 // the change itself if it is a deletion.
 void RecordStore::forget_oldest_change(const SpaceRow& space) {
   SpaceIndex& index = index_at(spaces_.position_of(space));
-  const Version& change = *index.history().begin()->second;
-  const RecordRevision revision = change.record.revision;
+  const RecordRevision revision = index.history().begin()->first.first;
   if (revision > space.floor) spaces_.edit(space).floor = revision;
-  const auto free = [&](const Version& row) {
-    index.remove(row);
-    versions_.remove(row);
-  };
-  while (const Version* replaced = index.version_at(change.record.key, revision.previous())) {
-    free(*replaced);
-  }
-  if (change.is_deletion()) return free(change);
-  index.leave_history(change);
-  versions_.edit(change).place = 0;
+  const Version* kept = index.forget_oldest_change([&](auto& row) { versions_.remove(row); });
+  if (kept != nullptr) versions_.edit(*kept).place = 0;
 }
 
 void RecordStore::inherit(const RecordStore& lost, RecordRevision revision) {
@@ -197,10 +188,10 @@ void RecordStore::inherit(const RecordStore& lost, RecordRevision revision) {
     const SpaceRow& space = spaces_.add({old->name, old->quota, revision, revision});
     const Position position = spaces_.position_of(space);
     index(space);
-    for (const auto& [key, row] : lost.index_of(*old).live()) {
-      SavedVersion kept{.space = position, .record = row->record};
-      kept.record.revision = revision;
-      add_version(std::move(kept));
+    for (const RecordKey* key : lost.index_of(*old).live()) {
+      const Version& row = *key->live();
+      add_version(index_at(position).enter(key->text()),
+                  {position, 0, key->text(), revision, row.created, row.version, row.value});
     }
   }
 }
@@ -211,7 +202,8 @@ std::vector<RecordWrite> RecordStore::staged_parts() const {
     const PartRow* part = parts_.rows().at(position);
     const SpaceRow* space = part != nullptr ? spaces_.at(part->space) : nullptr;
     if (space == nullptr) continue;
-    staged.push_back({space->name, RecordWrite::Stage{part->upload, part->index, part->bytes}});
+    staged.push_back(
+        {space->name, RecordWrite::Stage{part->upload, part->index, Bytes(part->bytes.view())}});
   }
   return staged;
 }
@@ -219,8 +211,9 @@ std::vector<RecordWrite> RecordStore::staged_parts() const {
 std::vector<RecordWrite> RecordStore::as_commits() const {
   std::vector<RecordWrite> commits;
   for (const auto& [name, space] : by_name_) {
-    for (const auto& [key, row] : index_of(*space).live()) {
-      const Commit put{.changes = {Commit::Put{row->record.key, row->record.value}}};
+    for (const RecordKey* key : index_of(*space).live()) {
+      const Commit put{
+          .changes = {Commit::Put{Bytes(key->text()), Bytes(key->live()->value.view())}}};
       commits.push_back({space->name, RecordWrite::Finish{{}, 0, wire::encode(put)}});
     }
   }

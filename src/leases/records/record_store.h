@@ -82,11 +82,11 @@ class RecordStore {
   Result change_space(const SpaceRow& space, const RecordWrite& write);
   Result stage(const SpaceRow& space, const RecordWrite::Stage& stage);
   Result finish(const SpaceRow& space, const RecordWrite::Finish& finish, const Leases& leases);
-  Result commit(const SpaceRow& space, Commit&& commit, const Leases& leases);
+  Result commit(const SpaceRow& space, const Commit& commit, const Leases& leases);
   [[nodiscard]] Effect effect_of(const SpaceRow& space, const Commit& commit) const;
-  std::uint32_t make_changes(const SpaceRow& space, Commit&& commit);
+  std::uint32_t make_changes(const SpaceRow& space, const Commit& commit);
   void charge(const SpaceRow& space, std::size_t records);
-  void add_version(SavedVersion saved);
+  void add_version(RecordKey& key, const SavedVersion& saved);
 
   void tidy_now(std::size_t steps);
   [[nodiscard]] bool is_untidy(const SpaceRow& space) const;
@@ -95,7 +95,7 @@ class RecordStore {
 
   [[nodiscard]] bool restore_shapes(wire::Cursor& in);
   [[nodiscard]] bool restore(Position position, SpaceRow space);
-  [[nodiscard]] bool restore(Position position, SavedVersion saved);
+  [[nodiscard]] bool restore(Position position, const SavedVersion& saved);
   [[nodiscard]] bool restore(Position position, PartRow part) {
     return parts_.restore(position, std::move(part));
   }
@@ -109,6 +109,6 @@ class RecordStore {
   absl::btree_set<Position> untidy_;  // The spaces for which is_untidy().
 };
 
-[[nodiscard]] Version with_digest(SavedVersion saved);
+[[nodiscard]] Version version_of(RecordKey& key, const SavedVersion& saved);
 
 }  // namespace tidelock::leases

@@ -20,9 +20,14 @@ constexpr std::size_t kLeastRoomForParts = 1 << 20;
 
 // Visits the live records in `keys` until `visit` returns false.
 void each_in(const SpaceIndex& index, const KeyRange& keys, const auto& visit) {
+  if (!keys.end) {  // A put of that key then finds the same way in the cache.
+    const RecordKey* key = index.find(keys.from);
+    if (key != nullptr && key->live() != nullptr) visit(*key->live());
+    return;
+  }
   const SpaceIndex::Live& live = index.live();
-  for (auto next = live.lower_bound(keys.from); next != live.end(); ++next) {
-    if (!keys.contains(next->first) || !visit(*next->second)) return;
+  for (auto next = live.lower_bound(ByteView(keys.from)); next != live.end(); ++next) {
+    if (!keys.contains((*next)->text()) || !visit(*(*next)->live())) return;
   }
 }
 
@@ -30,7 +35,7 @@ bool holds(const Commit::Guard& guard, const SpaceIndex& index) {
   std::size_t count = 0;
   bool unchanged = true;
   each_in(index, guard.keys, [&](const Version& row) {
-    unchanged = ++count <= guard.count && row.record.revision <= guard.revision;
+    unchanged = ++count <= guard.count && row.revision <= guard.revision;
     return unchanged;
   });
   return unchanged && count == guard.count;
@@ -38,11 +43,11 @@ bool holds(const Commit::Guard& guard, const SpaceIndex& index) {
 
 }  // namespace
 
-Version with_digest(SavedVersion saved) {
-  const auto& [key, revision, created, version, value] = saved.record;
+Version version_of(RecordKey& key, const SavedVersion& saved) {
+  const auto& [space, place, text, revision, created, version, value] = saved;
   const std::uint64_t digest =
-      XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
-  return {std::move(saved), digest};
+      XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(text.data(), text.size()));
+  return {space, place, &key, revision, created, version, digest, value};
 }
 
 Result RecordStore::stage(const SpaceRow& space, const RecordWrite::Stage& stage) {
@@ -73,12 +78,12 @@ Result RecordStore::finish(const SpaceRow& space, const RecordWrite::Finish& fin
   std::optional decoded = wire::decode<Commit>(*encoded);
   const Problem problem =
       decoded ? find_problem_in(*decoded, encoded->size()) : "the commit is malformed";
-  if (!problem) return commit(space, std::move(*decoded), leases);
+  if (!problem) return commit(space, *decoded, leases);
   charge(space, encoded->size() / kLeastBytesPerChange);  // It may have had that many to decode.
   return Failed{Failed::Reason::kInvalid, *problem};
 }
 
-Result RecordStore::commit(const SpaceRow& space, Commit&& commit, const Leases& leases) {
+Result RecordStore::commit(const SpaceRow& space, const Commit& commit, const Leases& leases) {
   const SpaceIndex& index = index_of(space);
   std::size_t guarded = 0;
   for (std::uint32_t i = 0; i < commit.guards.size(); ++i) {
@@ -106,7 +111,7 @@ Result RecordStore::commit(const SpaceRow& space, Commit&& commit, const Leases&
   if (effect.changed == 0) return done;
 
   spaces_.edit(space).revision = done.revision = leases.draw_token();
-  done.deleted = make_changes(space, std::move(commit));
+  done.deleted = make_changes(space, commit);
   // More is forgotten than a commit can add, so the history soon returns to its quota.
   sweep(space, 2 * (effect.changed + effect.put_bytes / kBytesPerVersion));
   return done;
@@ -121,9 +126,7 @@ RecordStore::Effect RecordStore::effect_of(const SpaceRow& space, const Commit& 
     if (const auto* put = std::get_if<Commit::Put>(&change)) {
       ++effect.changed;
       effect.put_bytes += bytes_of_version(put->key, put->value);
-      if (const auto old = index.live().find(put->key); old != index.live().end()) {
-        effect.freed_bytes += bytes_of_version(put->key, old->second->record.value);
-      }
+      if (const RecordKey* key = index.find(put->key)) effect.freed_bytes += bytes_of(key->live());
     } else {
       each_in(index, std::get<Commit::Delete>(change).keys, [&](const Version& row) {
         deleted.push_back(&row);
@@ -134,35 +137,32 @@ RecordStore::Effect RecordStore::effect_of(const SpaceRow& space, const Commit& 
   }
   std::ranges::sort(deleted);
   deleted.erase(std::ranges::unique(deleted).begin(), deleted.end());
-  for (const Version* row : deleted) {
-    effect.freed_bytes += bytes_of_version(row->record.key, row->record.value);
-  }
+  for (const Version* row : deleted) effect.freed_bytes += bytes_of(row);
   return effect;
 }
 
 // Returns how many records it has deleted.
-std::uint32_t RecordStore::make_changes(const SpaceRow& space, Commit&& commit) {
-  const SpaceIndex& index = index_of(space);
+std::uint32_t RecordStore::make_changes(const SpaceRow& space, const Commit& commit) {
   const Position position = spaces_.position_of(space);
+  SpaceIndex& index = index_at(position);
   const RecordRevision revision = space.revision;
   std::uint32_t place = 0;
   std::uint32_t deleted = 0;
-  for (Commit::Change& change : commit.changes) {
-    if (auto* put = std::get_if<Commit::Put>(&change)) {
-      Record record{std::move(put->key), revision, revision, 1, std::move(put->value)};
-      if (const auto old = index.live().find(record.key); old != index.live().end()) {
-        record.created = old->second->record.created;
-        record.version = old->second->record.version + 1;
-      }
-      add_version({position, ++place, std::move(record)});
+  for (const Commit::Change& change : commit.changes) {
+    if (const auto* put = std::get_if<Commit::Put>(&change)) {
+      RecordKey& key = index.enter(put->key);
+      const Version* old = key.live();
+      add_version(key,
+                  {position, ++place, put->key, revision, old != nullptr ? old->created : revision,
+                   old != nullptr ? old->version + 1 : 1, put->value});
       continue;
     }
-    std::vector<ByteView> keys;
+    std::vector<RecordKey*> keys;
     each_in(index, std::get<Commit::Delete>(change).keys, [&](const Version& row) {
-      keys.emplace_back(row.record.key);
+      keys.push_back(row.key);
       return true;
     });
-    for (const ByteView key : keys) add_version({position, ++place, {Bytes(key), revision}});
+    for (RecordKey* key : keys) add_version(*key, {position, ++place, key->text(), revision});
     deleted += keys.size();
   }
   return deleted;
@@ -173,9 +173,9 @@ void RecordStore::charge(const SpaceRow& space, std::size_t records) {
   spaces_.edit(space).paid_until = std::max(space.paid_until, now_) + time;
 }
 
-void RecordStore::add_version(SavedVersion saved) {
-  const Version& row = versions_.add(with_digest(std::move(saved)));
-  check(index_at(row.space).add(row), "a commit changes each key once, at a new revision");
+void RecordStore::add_version(RecordKey& key, const SavedVersion& saved) {
+  const Version& row = versions_.add(version_of(key, saved));
+  check(index_at(row.space).add(row), "each commit has a new revision");
 }
 
 }  // namespace tidelock::leases

@@ -72,15 +72,14 @@ bool RecordStore::restore(Position position, SpaceRow space) {
   return row != nullptr && index(*row);
 }
 
-bool RecordStore::restore(Position position, SavedVersion saved) {
-  const Record& record = saved.record;
-  if (saved.space >= kMaxSpaces || record.key.empty() || record.key.size() > kMaxRecordKey ||
-      record.value.size() > kMaxRecordValue || record.revision == RecordRevision{} ||
-      record.version >= kImplausible) {
+bool RecordStore::restore(Position position, const SavedVersion& saved) {
+  if (saved.space >= kMaxSpaces || saved.key.empty() || saved.key.size() > kMaxRecordKey ||
+      saved.value.size() > kMaxRecordValue || saved.version >= kImplausible) {
     return false;
   }
-  const Version* row = versions_.restore(position, with_digest(std::move(saved)));
-  return row != nullptr && index_at(row->space).add(*row);
+  SpaceIndex& index = index_at(saved.space);
+  const Version* row = versions_.restore(position, version_of(index.enter(saved.key), saved));
+  return row != nullptr && index.add(*row);
 }
 
 bool RecordStore::finish_restore(Token last_token) {
@@ -88,7 +87,7 @@ bool RecordStore::finish_restore(Token last_token) {
     const SpaceRow* space = spaces_.at(position);
     if (space == nullptr && indexes_[position].empty()) continue;
     if (space == nullptr || indexes_[position].highest_added() > space->revision ||
-        space->revision > last_token) {
+        space->revision > last_token || !indexes_[position].finish_restore()) {
       return false;
     }
     sweep(*space, 0);
@@ -115,10 +114,9 @@ std::uint64_t RecordStore::fingerprint(
   include(spaces_, whole);
   include(parts_.rows(), whole);
   include(versions_, [&](Position position, const Version& row) {
-    const Record& record = row.record;
     wire::put(bytes,
-              std::array<std::uint64_t, 7>{position, row.space, row.place, record.revision.value,
-                                           record.created.value, record.version, row.digest});
+              std::array<std::uint64_t, 7>{position, row.space, row.place, row.revision.value,
+                                           row.created.value, row.version, row.digest});
   });
   return sum;
 }

@@ -4,10 +4,13 @@
 
 #include <cstdint>
 
+#include "leases/containers/inline_bytes.h"
 #include "leases/containers/snapshot_format.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {
+
+class RecordKey;
 
 enum class StoreRow : std::uint8_t {
   kShapes,  // The TableShape of each of the rest, with no Position. First, unless there is no row.
@@ -29,20 +32,30 @@ struct SpaceRow {
 };
 
 // What one put or deletion made of one key.
+struct Version {
+  Position space = 0;
+  std::uint32_t place = 0;  // Among its commit's changes, from 1; zero once it is not history.
+  RecordKey* key = nullptr;
+  RecordRevision revision;  // These are as in a Record.
+  RecordRevision created;
+  std::uint64_t version = 0;
+  // Of the key and the value. A fingerprint takes this, so that large values do not slow it.
+  std::uint64_t digest = 0;
+  InlineBytes<72> value;
+
+  [[nodiscard]] bool is_deletion() const { return version == 0; }
+};
+
 struct SavedVersion {
   static constexpr StoreRow kStoreRow = StoreRow::kVersion;
 
   Position space = 0;
-  std::uint32_t place =
-      0;  // Among its commit's changes, from 1. Zero once it has left the history.
-  Record record;
-
-  [[nodiscard]] bool is_deletion() const { return record.version == 0; }
-};
-
-struct Version : SavedVersion {
-  // Of the key and the value. A fingerprint takes this, so that large values do not slow it.
-  std::uint64_t digest = 0;
+  std::uint32_t place = 0;
+  ByteView key;
+  RecordRevision revision;
+  RecordRevision created;
+  std::uint64_t version = 0;
+  ByteView value;
 };
 
 struct PartRow {
@@ -52,7 +65,7 @@ struct PartRow {
   UploadId upload;
   std::uint8_t index = 0;
   LeaseTime deadline;
-  Bytes bytes;
+  InlineBytes<16> bytes;
 };
 
 [[nodiscard]] constexpr std::uint64_t bytes_of_version(ByteView key, ByteView value) {
@@ -69,8 +82,6 @@ void save(Bytes& out, Position position, const Row& row) {
   wire::put(pen, row);
 }
 
-inline void save(Bytes& out, Position position, const Version& row) {
-  save<SavedVersion>(out, position, row);
-}
+void save(Bytes& out, Position position, const Version& row);
 
 }  // namespace tidelock::leases

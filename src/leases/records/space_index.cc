@@ -9,97 +9,81 @@ namespace tidelock::leases {
 namespace {
 
 constexpr std::size_t kRecentChanges = 256;
-constexpr int kVersionsWalked = 4;  // Of one key. A search passes over more.
-constexpr RecordRevision kLastRevision{UINT64_MAX};
-
-std::uint64_t bytes_of(const Version& row) {
-  return bytes_of_version(row.record.key, row.record.value);
-}
-
-const Version* unless_deletion(const Version* row) {
-  return row != nullptr && !row->is_deletion() ? row : nullptr;
-}
 
 }  // namespace
 
+const RecordKey* SpaceIndex::find(ByteView key) const {
+  const auto found = keys_.find(key);
+  return found != keys_.end() ? found->get() : nullptr;
+}
+
+RecordKey& SpaceIndex::enter(ByteView key) {
+  const auto place = keys_.lower_bound(key);
+  if (place != keys_.end() && (*place)->text() == key) return **place;
+  return **keys_.insert(place, std::make_unique<RecordKey>(key));
+}
+
 bool SpaceIndex::add(const Version& row) {
-  const ByteView key = row.record.key;
-  const RecordRevision revision = row.record.revision;
-  if (row.place != 0 &&
-      history_.try_emplace(history_.end(), {revision, row.place}, &row)->second != &row) {
-    return false;
-  }
-  const auto [added, is_new] = all_.try_emplace({key, revision}, &row);
-  if (!is_new) return false;
-  kept_bytes_ += bytes_of(row);
-  highest_added_ = std::max(highest_added_, revision);
-  if (const auto next = std::next(added); next != all_.end() && next->first.first == key) {
-    return true;
-  }
-  auto place = live_.lower_bound(key);
-  if (place != live_.end() && place->first == key) {
-    live_bytes_ -= bytes_of(*place->second);
-    place = live_.erase(place);
-  }
-  if (row.is_deletion()) return true;
-  live_.try_emplace(place, key, &row);
-  live_bytes_ += bytes_of(row);
-  return true;
+  RecordKey& key = *row.key;
+  const Version* before = key.live();
+  if (!key.add(row)) unsorted_.insert(&key);
+  const Version* after = key.live();
+  if (before == nullptr && after != nullptr) live_.insert(&key);
+  if (before != nullptr && after == nullptr) live_.erase(&key);
+  live_bytes_ += bytes_of(after) - bytes_of(before);
+  kept_bytes_ += bytes_of(&row);
+  highest_added_ = std::max(highest_added_, row.revision);
+  return row.place == 0 ||
+         history_.try_emplace(history_.end(), {row.revision, row.place}, &row)->second == &row;
 }
 
-// The row is never a live one: it is a deletion, or a later version has replaced it.
-void SpaceIndex::remove(const Version& row) {
-  if (row.place != 0) leave_history(row);
-  all_.erase({row.record.key, row.record.revision});
-  kept_bytes_ -= bytes_of(row);
+bool SpaceIndex::finish_restore() {
+  return std::ranges::all_of(std::exchange(unsorted_, {}), &RecordKey::sort);
 }
 
-const Version* SpaceIndex::version_at(ByteView key, RecordRevision revision) const {
-  auto found = all_.upper_bound({key, revision});
-  return found != all_.begin() && (--found)->first.first == key ? found->second : nullptr;
+const Version* SpaceIndex::forget_oldest_change(absl::FunctionRef<void(const Version&)> free) {
+  const Version& change = *history_.begin()->second;
+  history_.erase(history_.begin());
+  RecordKey& key = *change.key;
+  const auto free_oldest = [&] {
+    const Version& oldest = *key.versions().front();
+    kept_bytes_ -= bytes_of(&oldest);
+    key.forget_oldest();
+    free(oldest);
+  };
+  while (key.versions().front() != &change) free_oldest();
+  if (!change.is_deletion()) return &change;
+  free_oldest();
+  if (key.versions().empty()) keys_.erase(keys_.find(key.text()));
+  return nullptr;
 }
 
 // A queue of jobs leaves many deleted keys before its first record. So a scan of a recent revision
 // visits only the live keys, and those that have been deleted since.
 void SpaceIndex::scan(ByteView from, RecordRevision revision,
-                      absl::FunctionRef<bool(ByteView, const Version*)> visit) const {
-  std::vector<ByteView> deleted;
+                      absl::FunctionRef<bool(const RecordKey&)> visit) const {
+  std::vector<const RecordKey*> deleted;
   std::size_t changes = 0;
   for (auto change = history_after(revision); change != history_.end(); ++change) {
-    if (++changes > kRecentChanges) return scan_all_versions(from, revision, visit);
-    const Version& row = *change->second;
-    if (row.is_deletion() && row.record.key >= from) deleted.emplace_back(row.record.key);
-  }
-  std::ranges::sort(deleted, std::greater{});
-  for (auto live = live_.lower_bound(from); live != live_.end() || !deleted.empty();) {
-    const bool is_live = live != live_.end() && (deleted.empty() || live->first <= deleted.back());
-    const ByteView key = is_live ? live->first : deleted.back();
-    const Version* row = is_live ? (live++)->second : nullptr;
-    if (row == nullptr || row->record.revision > revision) row = version_at(key, revision);
-    while (!deleted.empty() && deleted.back() == key) deleted.pop_back();
-    if (!visit(key, unless_deletion(row))) return;
-  }
-}
-
-void SpaceIndex::scan_all_versions(ByteView from, RecordRevision revision,
-                                   absl::FunctionRef<bool(ByteView, const Version*)> visit) const {
-  for (auto next = all_.lower_bound({from, RecordRevision{}}); next != all_.end();) {
-    const ByteView key = next->first.first;
-    const Version* row = nullptr;
-    for (int walked = 0; next != all_.end() && next->first.first == key; ++next) {
-      if (++walked > kVersionsWalked) {
-        row = version_at(key, revision);
-        next = all_.upper_bound({key, kLastRevision});
-        break;
-      }
-      if (next->first.second <= revision) row = next->second;
+    if (++changes > kRecentChanges) {
+      for (auto key = keys_.lower_bound(from); key != keys_.end() && visit(**key);) ++key;
+      return;
     }
-    if (!visit(key, unless_deletion(row))) return;
+    const Version& row = *change->second;
+    if (row.is_deletion() && row.key->text() >= from) deleted.push_back(row.key);
+  }
+  std::ranges::sort(deleted, std::greater{}, &RecordKey::text);
+  for (auto live = live_.lower_bound(from); live != live_.end() || !deleted.empty();) {
+    const bool is_live =
+        live != live_.end() && (deleted.empty() || (*live)->text() <= deleted.back()->text());
+    const RecordKey* key = is_live ? *live++ : deleted.back();
+    while (!deleted.empty() && deleted.back() == key) deleted.pop_back();
+    if (!visit(*key)) return;
   }
 }
 
 bool SpaceIndex::dismantle() {
-  return dismantle_tree(all_) && dismantle_tree(live_) && dismantle_tree(history_);
+  return dismantle_tree(live_) && dismantle_tree(history_) && dismantle_tree(keys_);
 }
 
 }  // namespace tidelock::leases

@@ -58,6 +58,8 @@ enum class RecordKind : std::uint8_t {
   kSideShape,
   kSideRow,
   kWaitsReceipt,
+  kDoubt,
+  kRivalTimes,
   kRecordStore,
   kLast = kRecordStore
 };
@@ -74,7 +76,8 @@ struct TableShape {
 };
 
 struct SnapshotHeader {
-  LeaseClock clock;
+  LeaseTime now;
+  std::optional<Duration> highest_reading;
   Token revision;
   ClientId last_client;
   PrincipalId last_principal = 0;

@@ -86,7 +86,7 @@ void TailReader::read(const nopaxos::Request& request) {
     reasons_.try_emplace({uncordon->name, by});
   } else if (const auto* records = std::get_if<RecordWrite>(&operation)) {
     const Condition* condition = condition_of(write->operation);
-    records_.all.push_back({*records, by, write->client, write->number,
+    records_.all.push_back({*records, FoundIn::kLog, by, write->client, write->number,
                             condition != nullptr ? std::optional(*condition) : std::nullopt});
   } else if (const auto* administer = std::get_if<Administer>(&operation)) {
     // The loss suspends every key again, so it does not matter whether one was confirmed.

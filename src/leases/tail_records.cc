@@ -16,7 +16,7 @@ std::vector<DoubtedCommit> join_commits(std::span<const TailWrite> writes) {
   }
   std::vector<DoubtedCommit> commits;
   std::set<std::pair<ClientId, RequestNumber>> seen;
-  for (const auto& [write, by, client, number, condition] : writes) {
+  for (const auto& [write, found_in, by, client, number, condition] : writes) {
     const auto* finish = std::get_if<RecordWrite::Finish>(&write.step);
     if (finish == nullptr || (client != ClientId{} && !seen.emplace(client, number).second))
       continue;
@@ -29,7 +29,8 @@ std::vector<DoubtedCommit> join_commits(std::span<const TailWrite> writes) {
     }
     const bool is_whole = joined == finish->parts;
     std::optional commit = is_whole ? wire::decode<Commit>(encoded + finish->rest) : std::nullopt;
-    if (commit || !is_whole) commits.push_back({write.space, by, condition, std::move(commit)});
+    if (commit || !is_whole)
+      commits.push_back({write.space, found_in, by, condition, std::move(commit)});
   }
   return commits;
 }

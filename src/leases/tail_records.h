@@ -1,5 +1,5 @@
-// The commits at the end of the logs that remain after a loss. As tail.h says, none is executed.
-// But one may have been confirmed, so `accept-loss` gives them all to the operator.
+// The commits at the end of the logs that remain after a loss. As tail.h says, each may have been
+// confirmed or refused. So `accept-loss` gives them all to the operator.
 #pragma once
 
 #include <optional>
@@ -11,8 +11,16 @@
 
 namespace tidelock::leases {
 
+enum class FoundIn : std::uint8_t {
+  kLog,
+  kSnapshot,  // The first of an earlier attempt, which has replaced a log.
+  kHistory,   // Of a source that has executed its tail: it puts back what that may have replaced.
+  kLast = kHistory
+};
+
 struct TailWrite {
   RecordWrite write;
+  FoundIn found_in = FoundIn::kLog;
   nopaxos::Credential by = kOperator;
   ClientId client;  // These two tell copies. They are zero for what a state has, and not a log.
   RequestNumber number;
@@ -23,8 +31,8 @@ struct TailWrite {
 struct TailWrites {
   std::vector<TailWrite> all;
 
-  void add(const std::vector<RecordWrite>& of_state) {
-    for (const RecordWrite& write : of_state) all.push_back({write});
+  void add(const std::vector<RecordWrite>& of_state, FoundIn found_in = FoundIn::kLog) {
+    for (const RecordWrite& write : of_state) all.push_back({write, found_in});
   }
 };
 
@@ -38,6 +46,7 @@ inline void get(wire::Cursor& in, TailWrites& writes) {
 
 struct DoubtedCommit {
   Bytes space;
+  FoundIn found_in = FoundIn::kLog;
   nopaxos::Credential by;
   std::optional<Condition> condition;
   std::optional<Commit> commit;  // None if some of its parts are on no disk.

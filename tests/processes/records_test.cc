@@ -21,6 +21,18 @@ class ClusterRecords : public Losing {
     return tidelock(arguments + " --timeout 60s");
   }
   Space jobs() { return client->space("jobs"); }
+  [[nodiscard]] std::vector<nlohmann::json> accept_loss_and_read_its_file() const {
+    const absl::Cleanup go_back = [here = std::filesystem::current_path()] { current_path(here); };
+    current_path(folder.path());
+    const Ran ran = accept_loss();
+    EXPECT_THAT(ran, Exits(0, "may lack the commits in this file"));
+    std::smatch name;
+    std::regex_search(ran.output, name, std::regex("held-commits-[0-9]+.jsonl"));
+    std::ifstream held(name.str());
+    std::vector<nlohmann::json> lines;
+    for (std::string line; std::getline(held, line);) lines.push_back(nlohmann::json::parse(line));
+    return lines;
+  }
   void await_saved_everywhere() {
     const ClusterStatus now = await_health();
     const nopaxos::Slot end = now.replicas[*now.leader()]->status.end;
@@ -162,13 +174,7 @@ TEST_F(ClusterRecords, AnAcceptedLossKeepsThemAndSavesTheCommitsThatItDoesNotApp
     return std::ranges::all_of(now.replicas, [](auto& it) { return it && it->status.halted; });
   });
 
-  const absl::Cleanup go_back = [here = std::filesystem::current_path()] { current_path(here); };
-  current_path(folder.path());
-  const Ran ran = accept_loss();
-  ASSERT_THAT(ran, Exits(0, "may lack the commits in this file"));
-  std::smatch held;
-  ASSERT_TRUE(std::regex_search(ran.output, held, std::regex("held-commits-[0-9]+.jsonl")));
-  const auto commit = nlohmann::json::parse(std::ifstream(held.str()));
+  const nlohmann::json commit = accept_loss_and_read_its_file().at(0);
   EXPECT_EQ(commit["space"], "jobs");
   EXPECT_EQ(commit["principal"], "default");
   EXPECT_EQ(commit["changes"][0]["value"], value);
@@ -176,6 +182,33 @@ TEST_F(ClusterRecords, AnAcceptedLossKeepsThemAndSavesTheCommitsThatItDoesNotApp
   const Record kept = jobs().get("k").wait().value().value();
   EXPECT_EQ(kept.value, "applied");
   EXPECT_GT(kept.revision, confirmed_at);
+}
+
+// The followers are gone before they log the last commit, but the leader executes it.
+TEST_F(ClusterRecords, AnAcceptedLossFromARunningLeaderSavesWhatItsLastCommitsReplaced) {
+  config.protocol.failure_timeout = NoFailover::kFailureTimeout;
+  start_with_a_space();
+  jobs().put("k", "confirmed").wait().value();
+  await_saved_everywhere();
+  Client hasty({.config_file = file, .retry_for = 2s, .resolve_for = 1ms});
+  ASSERT_TRUE(eventually([&] { return bool(hasty.acquire("registered").wait()); }));
+  const std::uint8_t leader = *await_health().leader();
+  for (std::uint8_t replica = 0; replica < 5; ++replica) {
+    if (replica != leader) cluster->pause(replica_member(replica));
+  }
+  ASSERT_EQ(hasty.space("jobs").put("k", "unproven").wait().failure().code,
+            Failure::Code::kUnknown);
+  for (std::uint8_t replica = 0; replica < 5; ++replica) {
+    if (replica != leader) cluster->wipe(replica);
+  }
+  for (std::uint8_t replica = 0; replica < 5; ++replica) {
+    if (replica != leader) run({replica});
+  }
+
+  const std::vector held = accept_loss_and_read_its_file();
+  ASSERT_GE(held.size(), 2);  // A second copy of the write undoes one more.
+  EXPECT_TRUE(held[0]["kind"] == "commit" && held[0]["changes"][0]["value"] == "unproven");
+  EXPECT_TRUE(held[1]["kind"] == "undo" && held[1]["changes"][0]["value"] == "confirmed");
 }
 
 }  // namespace

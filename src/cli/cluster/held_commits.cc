@@ -1,6 +1,7 @@
 #include "cli/cluster/held_commits.h"
 
 #include <algorithm>
+#include <array>
 
 #include "cli/records/record_json.h"
 #include "seal/key_file.h"
@@ -34,7 +35,10 @@ std::string sender(nopaxos::Credential key, const std::vector<leases::Principal>
 
 Json commit_json(const leases::DoubtedCommit& doubted,
                  const std::vector<leases::Principal>& accounts) {
-  Json json{{"space", doubted.space}, {"principal", sender(doubted.by, accounts)}};
+  constexpr std::array kKinds{"commit", "snapshot", "undo"};
+  Json json{{"kind", kKinds.at(static_cast<std::size_t>(doubted.found_in))},
+            {"space", doubted.space}};
+  if (doubted.found_in == leases::FoundIn::kLog) json["principal"] = sender(doubted.by, accounts);
   if (const auto& held = doubted.condition) {
     json["if_held"] = {{"name", held->name}, {"token", held->token.value}};
   }

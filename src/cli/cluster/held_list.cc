@@ -69,8 +69,8 @@ std::string HeldList::text() const {
        "These limits get the lowest of their values. Change that with `tidelock set-limit`");
   list("removed", "These servers stay removed");
   list("commits",
-       "The records may lack the commits in this file, some of which may have been confirmed. "
-       "Make again those that you want, before you confirm any key");
+       "The records may lack the commits in this file, though some were confirmed, or have some "
+       "that were refused. Go through it before you confirm any key; see docs/records.md");
   if (text.empty()) return text;
   return "Only the lost disks knew whether the last writes were saved, so what they touch is "
          "held.\n" +

@@ -1,4 +1,4 @@
-// Spaces, reads and the history. Commits are in record_store_commits.cc.
+// Spaces, reads and the history. Commits, snapshots and losses have files of their own.
 #include "leases/records/record_store.h"
 
 #include <fmt/core.h>
@@ -180,44 +180,6 @@ void RecordStore::forget_oldest_change(const SpaceRow& space) {
   if (revision > space.floor) spaces_.edit(space).floor = revision;
   const Version* kept = index.forget_oldest_change([&](auto& row) { versions_.remove(row); });
   if (kept != nullptr) versions_.edit(*kept).place = 0;
-}
-
-void RecordStore::inherit(const RecordStore& lost, RecordRevision revision) {
-  for (const auto& [name, old] : lost.by_name_) {
-    if (old->removed) continue;
-    const SpaceRow& space = spaces_.add({old->name, old->quota, revision, revision});
-    const Position position = spaces_.position_of(space);
-    index(space);
-    for (const RecordKey* key : lost.index_of(*old).live()) {
-      const Version& row = *key->live();
-      add_version(index_at(position).enter(key->text()),
-                  {position, 0, key->text(), revision, row.created, row.version, row.value});
-    }
-  }
-}
-
-std::vector<RecordWrite> RecordStore::staged_parts() const {
-  std::vector<RecordWrite> staged;
-  for (Position position = 0; position < parts_.rows().shape().end; ++position) {
-    const PartRow* part = parts_.rows().at(position);
-    const SpaceRow* space = part != nullptr ? spaces_.at(part->space) : nullptr;
-    if (space == nullptr) continue;
-    staged.push_back(
-        {space->name, RecordWrite::Stage{part->upload, part->index, Bytes(part->bytes.view())}});
-  }
-  return staged;
-}
-
-std::vector<RecordWrite> RecordStore::as_commits() const {
-  std::vector<RecordWrite> commits;
-  for (const auto& [name, space] : by_name_) {
-    for (const RecordKey* key : index_of(*space).live()) {
-      const Commit put{
-          .changes = {Commit::Put{Bytes(key->text()), Bytes(key->live()->value.view())}}};
-      commits.push_back({space->name, RecordWrite::Finish{{}, 0, wire::encode(put)}});
-    }
-  }
-  return commits;
 }
 
 std::size_t RecordStore::live_records() const {

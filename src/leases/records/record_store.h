@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -17,6 +18,8 @@
 #include "leases/records/space_index.h"
 
 namespace tidelock::leases {
+
+struct TailWrite;
 
 // Spaces of permanent records: their tables, their rules and their reads. It shares only lease time
 // with the leases, and no operation on a lease comes here. See journal/records.md.
@@ -42,9 +45,11 @@ class RecordStore {
   // Fills an empty store with the live records of one whose last writes may have been lost. All get
   // `revision`, which must be above every earlier one, so stale guards and watches fail.
   void inherit(const RecordStore& lost, RecordRevision revision);
-  // These two are for a Tail. The second has a whole commit for each live record.
+  // These three are for a Tail.
   [[nodiscard]] std::vector<RecordWrite> staged_parts() const;
-  [[nodiscard]] std::vector<RecordWrite> as_commits() const;
+  [[nodiscard]] std::vector<RecordWrite> as_commits() const;  // One for each live record.
+  // For each commit in `tail`, one that undoes another of its space's last commits, newest first.
+  [[nodiscard]] std::vector<RecordWrite> undoing(std::span<const TailWrite> tail) const;
   [[nodiscard]] std::size_t live_records() const;
 
   // A snapshot has save_shapes(), and then what Table says of the next three.

@@ -10,6 +10,34 @@ namespace {
 
 constexpr std::size_t kRecentChanges = 256;
 
+// Fetches the keys, and then the newest versions, that a scan is about to reach.
+template <class Iterator>
+class ScanAhead {
+ public:
+  ScanAhead(Iterator first, Iterator end) : key_(first), version_(first), end_(end) {
+    for (int i = 0; i < 2 * kLead; ++i) fetch_key();
+    for (int i = 0; i < kLead; ++i) fetch_version();
+  }
+  void step() {
+    fetch_key();
+    fetch_version();
+  }
+
+ private:
+  static constexpr int kLead = 6;
+
+  void fetch_key() {
+    if (key_ != end_) prefetch_aligned_row(&**key_++);
+  }
+  void fetch_version() {
+    if (version_ != end_) prefetch_row((*version_++)->versions().back());
+  }
+
+  Iterator key_;
+  Iterator version_;
+  Iterator end_;
+};
+
 }  // namespace
 
 const RecordKey* SpaceIndex::find(ByteView key) const {
@@ -66,14 +94,17 @@ void SpaceIndex::scan(ByteView from, RecordRevision revision,
   std::size_t changes = 0;
   for (auto change = history_after(revision); change != history_.end(); ++change) {
     if (++changes > kRecentChanges) {
-      for (auto key = keys_.lower_bound(from); key != keys_.end() && visit(**key);) ++key;
+      auto key = keys_.lower_bound(from);
+      for (ScanAhead ahead(key, keys_.end()); key != keys_.end() && visit(**key); ++key)
+        ahead.step();
       return;
     }
     const Version& row = *change->second;
     if (row.is_deletion() && row.key->text() >= from) deleted.push_back(row.key);
   }
   std::ranges::sort(deleted, std::greater{}, &RecordKey::text);
-  for (auto live = live_.lower_bound(from); live != live_.end() || !deleted.empty();) {
+  auto live = live_.lower_bound(from);
+  for (ScanAhead ahead(live, live_.end()); live != live_.end() || !deleted.empty(); ahead.step()) {
     const bool is_live =
         live != live_.end() && (deleted.empty() || (*live)->text() <= deleted.back()->text());
     const RecordKey* key = is_live ? *live++ : deleted.back();

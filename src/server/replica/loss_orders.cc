@@ -121,7 +121,7 @@ void LossOrders::read_tail(Slot after, Instant now) {
     stop_machine_();
     leases::Tail tail =
         leases::tail_of_snapshot(machine_.cordons(), machine_.principals(), machine_.config());
-    tail.records.add(machine_.records().as_commits());
+    tail.records.add(machine_.records().as_commits(), leases::FoundIn::kSnapshot);
     attempt_.tail = wire::encode(tail);
     return;
   }
@@ -147,6 +147,9 @@ void LossOrders::read_tail(Slot after, Instant now) {
   if (attempt_.is_source) {
     stop_machine_();
     tail.accounts = machine_.principals();
+    if (status.executed > attempt_.start) {
+      tail.records.add(machine_.records().undoing(tail.records.all), leases::FoundIn::kHistory);
+    }
     tail.records.add(machine_.records().staged_parts());
   }
   attempt_.tail = wire::encode(tail);

@@ -60,6 +60,7 @@ The largest commits miss the aim of 50 µs for a request by far. So a space has 
 At the default of 20,000 records a second, one space takes about 8% of the execution thread, and may run 50 ms ahead of its rate. An operator who adds many busy spaces can still slow leases.
 
 A lease's grant, renewal, release or expiry touches no table of records. Each batch tests two counts, and a write off the short path tests its kind.
+The router of the [lanes](lanes.md) runs records itself. A write with `if_held`, or from a gateway, makes the lanes meet, as any such write does.
 
 The running fingerprint hashes 128 rows of each table every 5 ms, which could be 8 MiB of values. So a row keeps a digest of its key and value from when it was made or restored.
 Replicas that store different values differ at once, but a bit that flips in a value in memory shows only after a snapshot has been restored.

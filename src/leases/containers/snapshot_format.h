@@ -22,6 +22,8 @@
 //   kWitness         a WitnessState; only from cluster version 2 on
 //   kSideShape       the number of a table in State::each_side_table(), and its TableShape
 //   kSideRow         a Position, such a number, and a row of that table; after its shape
+//   kLanes           a SavedLanes, before any claim; only once the names have been spread
+//   kLane            the number of the lane whose claims and bounds follow; at first, home's
 //   kRecordStore     see records/rows.h; only from cluster version 4 on
 //   kCountedAccount  a Position and a CountedAccount; only in backups of format 6
 //
@@ -60,6 +62,8 @@ enum class RecordKind : std::uint8_t {
   kWaitsReceipt,
   kDoubt,
   kRivalTimes,
+  kLanes,
+  kLane,
   kRecordStore,
   kLast = kRecordStore
 };

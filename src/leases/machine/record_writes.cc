@@ -1,5 +1,6 @@
 #include "leases/machine/record_writes.h"
 
+#include "leases/machine/dispatcher.h"
 #include "leases/machine/reads.h"
 #include "leases/machine/state.h"
 
@@ -11,12 +12,24 @@ Result write_records(State& state, const Operation& operation, const Condition* 
     return state.registrar.revision();
   };
   const auto is_met = [&](const Condition& held) {
-    return read(Validate{held.name, held.token}, state.claims, state.clock.now).current;
+    const ClaimTable& lane = state.tables[state.tables.lane_of(ByteView(held.name))];
+    return read(Validate{held.name, held.token}, lane, state.clock.now).current;
   };
   const LeaseOperation* wrapped = wrapped_in(operation);
   return state.records.apply(
       wrapped != nullptr ? std::get<RecordWrite>(*wrapped) : std::get<RecordWrite>(operation),
       wrapped != nullptr ? condition_of(operation) : condition, {draw_token, is_met});
+}
+
+bool try_to_write_records(State& state, Dispatcher& dispatcher, const Account& account,
+                          const nopaxos::Caller& caller, const Write& write) {
+  const Client* found = state.clients.by_id().find(write.client);
+  if (found == nullptr) return false;
+  Client* client = state.clients.begin_newest_write(caller, account.policy.quota, *found,
+                                                    write.number, write.acknowledged);
+  if (client == nullptr) return false;
+  dispatcher.store(write, *client, write_records(state, write.operation, nullptr));
+  return true;
 }
 
 // The successor counts from above every token that the lost cluster can have issued.

@@ -157,6 +157,27 @@ TEST_F(RecordStory, AWriteUnderALeaseEndsWithThatLease) {
   EXPECT_EQ(list().at(0).version, 2);
 }
 
+TEST(RecordsBesideLanes, AWriteUnderALeaseOfASideLaneEndsWithThatLease) {
+  LeaseMachine machine({}, {.spread_from = 0});
+  machine.configure(first_config({}));
+  Outputs outputs;
+  RequestNumber number;
+  const auto send = [&](const Request& request) {
+    const Bytes body = wire::encode(request);
+    const nopaxos::Request call{{}, {1}, body};
+    machine.execute({}, {&call, 1}, outputs);
+    return outputs.replies.back();
+  };
+  const ClientId client = as<Registered>(send(Register{})).client;
+  const auto write = [&](const Operation& what) { return send(Write{client, ++number, {}, what}); };
+  write(RecordWrite{"s", RecordWrite::Add{}});
+  const Token term = as<Granted>(write(Acquire{"leader", {}, {1s}})).token;
+  const RecordWrite step = steps_of("s", {.changes = {RecordPut{"k", "v"}}}, {}).back();
+  EXPECT_GT(as<Committed>(write(Conditional{{"leader", term}, step})).revision, term);
+  write(Release{{term}});
+  EXPECT_EQ(reason(write(Conditional{{"leader", term}, step})), Reason::kConditionFailed);
+}
+
 TEST_F(RecordStory, ReadingNeedsTheReadRightWritingTheAdminRightAndManagingTheClusterKey) {
   const auto user = [&](const Bytes& name, Right right, const Bytes& prefix) {
     const Administer add{name, Administer::Add{{{{right, prefix}}}}};

@@ -26,8 +26,9 @@ Result write_records(State& state, const Operation& operation, const Condition* 
 }
 // For such a write that is valid and allowed. False unless it is its client's newest, with room for
 // its result: then it needs a meeting after all.
-[[nodiscard]] bool try_to_write_records(State& state, Dispatcher& dispatcher, const Account& account,
-                                        const nopaxos::Caller& caller, const Write& write);
+[[nodiscard]] bool try_to_write_records(State& state, Dispatcher& dispatcher,
+                                        const Account& account, const nopaxos::Caller& caller,
+                                        const Write& write);
 
 void inherit_records(State& successor, const State& lost);
 

@@ -330,7 +330,7 @@ bool SnapshotReader::finish() {
   };
   if (malformed_ || !unread_.empty() || !header_ || state_.history.newest() != header_->newest ||
       !std::ranges::all_of(lanes_, has_bounds) || !state_.principals.rows().finish_restore() ||
- !state_.records.finish_restore(header_->revision)) {
+      !state_.records.finish_restore(header_->revision)) {
     return false;
   }
   if (skims_) {

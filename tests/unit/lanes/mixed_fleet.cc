@@ -37,7 +37,9 @@ MixedFleet::Ask MixedFleet::next() {
   if (below(4) == 0) {
     ask.request = keep_alive(runners_[ask.runner]);
   } else {
-    const Operation operation = is_rare ? rare_operation(ask) : below(20) == 0 ? record_write() : usual_operation(ask);
+    const Operation operation = is_rare          ? rare_operation(ask)
+                                : below(20) == 0 ? record_write()
+                                                 : usual_operation(ask);
     Runner& runner = runners_[ask.runner];
     ++runner.number;
     const RequestNumber done{lead(runner.number, {1 + below(3) * below(2)})};

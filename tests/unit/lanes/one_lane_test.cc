@@ -105,11 +105,12 @@ TEST(MixedFleet, GetsEveryKindOfAnswerAndMeetsEachLimit) {
     }
   }
   EXPECT_GT(held_gangs, 3);
-  for (const Result& kind :
-       std::vector<Result>{Renewed{},  Granted{},     GrantedAll{}, Queued{},    Busy{},
-                           Released{}, Transferred{}, Revoked{},    Lease{},     Page{},
-                           Validity{}, Recorded{},    KeptAlive{},  HandedOff{}, AdoptionPending{},
-                           ValueSet{}, CordonState{}, Inspected{},  GangPage{},  LineCleared{}, Committed{}, GuardFailed{}, PartStaged{}, RecordSlice{}}) {
+  for (const Result& kind : std::vector<Result>{
+           Renewed{},   Granted{},     GrantedAll{}, Queued{},     Busy{},
+           Released{},  Transferred{}, Revoked{},    Lease{},      Page{},
+           Validity{},  Recorded{},    KeptAlive{},  HandedOff{},  AdoptionPending{},
+           ValueSet{},  CordonState{}, Inspected{},  GangPage{},   LineCleared{},
+           Committed{}, GuardFailed{}, PartStaged{}, RecordSlice{}}) {
     EXPECT_GT(kinds[kind.index()], 10) << kind.index();
   }
 }

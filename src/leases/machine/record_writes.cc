@@ -8,7 +8,7 @@ namespace tidelock::leases {
 
 Result write_records(State& state, const Operation& operation, const Condition* condition) {
   const auto draw_token = [&] {
-    state.registrar.restore_revision(state.registrar.revision().next());
+    state.lanes.home().count_tokens_from(state.registrar.revision().next());
     return state.registrar.revision();
   };
   const auto is_met = [&](const Condition& held) {

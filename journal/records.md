@@ -56,6 +56,8 @@ Now each key has one entry with its versions, and a version points back to it. V
 | a tick that frees history: median, worst | 1,609, 13,898 | 478, 622 |
 | the first slice of a cold page of 256 records | 106 | 121 |
 
+Fetching keys and versions six rows ahead then took that page to 35 µs.
+
 The largest commits miss the aim of 50 µs for a request by far. So a space has a **rate**, which the machine enforces in lease time, since a range delete's cost does not show in its request.
 At the default of 20,000 records a second, one space takes about 8% of the execution thread, and may run 50 ms ahead of its rate. An operator who adds many busy spaces can still slow leases.
 

@@ -13,7 +13,7 @@ constexpr unsigned kSaturatedGlances = 3;  // Fewer follow any hiccup of the dis
 // A fuller thread takes larger batches, which cost less. So the sum of two loads overstates their
 // load on one thread.
 constexpr double kBusy = 0.85;
-constexpr double kCalm = 0.8;
+constexpr double kCalm = 0.72;
 constexpr double kSliver = 0.02;  // Of a core. So little is not worth sharing a frontend for.
 
 std::vector<double> shares_of(Duration period, std::span<const Duration> before,

@@ -43,12 +43,9 @@ TEST_F(CompactUplink, ATicketThatIsSpentOrAnothersAnswersNoCall) {
   const Forwarded spent = forwarded().at(0);
   answer_ticket(spent.ticket);
   call(bob);
-  const Forwarded lost = forwarded().at(0);
-  finish_all();
   const Forwarded open = forwarded().at(0);
 
   answer_ticket(spent.ticket);
-  answer_ticket(lost.ticket);
   answer_ticket({{Priority::kOrdinary, open.ticket->number + 1}});
   answer_ticket({{Priority::kUrgent, open.ticket->number}});
   ++incarnation.value;
@@ -57,6 +54,23 @@ TEST_F(CompactUplink, ATicketThatIsSpentOrAnothersAnswersNoCall) {
   --incarnation.value;
   answer_ticket(open.ticket);
   EXPECT_THAT(heard(bob), ElementsAre("slot 1, answer 1"));
+}
+
+TEST_F(CompactUplink, AnAnswerThatWasOvertakenStillCounts) {
+  call(ada);
+  const Forwarded first = forwarded().at(0);
+  finish_all();
+  EXPECT_THAT(forwarded_ids(), ElementsAre(1));
+  answer_ticket(first.ticket);
+  EXPECT_THAT(heard(ada), ElementsAre("slot 1, answer 1"));
+}
+
+TEST_F(CompactUplink, TicketsStayRightWhileOldOnesAreForgotten) {
+  for (std::uint64_t id = 1; id <= 3000; ++id) {
+    call(ada);
+    answer_ticket(forwarded().at(0).ticket);
+    ASSERT_THAT(heard(ada), ElementsAre(fmt::format("slot 1, answer {}", id)));
+  }
 }
 
 TEST_F(CompactUplink, ForwardsArePlainWhileTheSequencerDoesNotAskForOthers) {

@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "leases/gang_names.h"
 #include "support/relayed.h"
+#include "wire/codec.h"
 
 namespace tidelock::leases {
 
@@ -29,11 +30,16 @@ MixedFleet::Ask MixedFleet::next() {
   if (is_rare && below(8) == 0 && !recent_.empty()) return recent_[below(recent_.size())];
   if (is_rare && below(8) == 0) return next_read(/*of_one_name=*/false);
   if (below(10) == 0) return next_read(/*of_one_name=*/true);
+  if (below(50) == 0) {
+    return {runners_.front().caller, RecordRead{"n/space", RecordRead::List{{name()}, {}, 0, 0}}};
+  }
   Ask ask{.runner = below(runners_.size()), .secret = {random_()}};
   if (below(4) == 0) {
     ask.request = keep_alive(runners_[ask.runner]);
   } else {
-    const Operation operation = is_rare ? rare_operation(ask) : usual_operation(ask);
+    const Operation operation = is_rare          ? rare_operation(ask)
+                                : below(20) == 0 ? record_write()
+                                                 : usual_operation(ask);
     Runner& runner = runners_[ask.runner];
     ++runner.number;
     const RequestNumber done{lead(runner.number, {1 + below(3) * below(2)})};
@@ -86,6 +92,7 @@ Operation MixedFleet::rare_operation(Ask& ask) {
   const Stake known = stake(runners_[below(4) == 0 ? below(runners_.size()) : ask.runner]);
   const Handle handle = known.handle;
   const std::uint64_t kind = below(20);
+  if (kind == 0 && below(2) == 0) return Conditional{{known.name, handle.token}, record_write()};
   if (kind == 0) return Conditional{{known.name, handle.token}, Acquire{name(), {}, terms()}};
   if (kind == 1) {
     const IdempotencyKey key{{{below(50)}}, {std::uint64_t{1} << 50}};
@@ -106,6 +113,18 @@ Operation MixedFleet::rare_operation(Ask& ask) {
   if (kind == 10) return below(2) == 0 ? Operation(Revoke{name()}) : ClearLine{name()};
   if (kind == 11) return below(4) == 0 ? Operation(Cordon{name(), "why"}) : Uncordon{name()};
   return gang_step(ask);
+}
+
+RecordWrite MixedFleet::record_write() {
+  if (below(20) == 0) return {"n/space", RecordWrite::Add{{.bytes = 16 << 10, .rate = 2000}}};
+  const Bytes key = name();
+  Commit commit{.changes = {Commit::Put{key, Bytes(below(200), 'r')}}};
+  if (below(3) == 0) commit.changes = {Commit::Delete{{key, key + "5"}}};
+  if (below(3) == 0) commit.guards = {{{key}}};
+  const Bytes encoded = wire::encode(commit);
+  if (below(8) == 0) return {"n/space", RecordWrite::Stage{{}, 0, encoded}};
+  if (below(8) == 0) return {"n/space", RecordWrite::Finish{{}, 1, {}}};
+  return {"n/space", RecordWrite::Finish{{}, 0, encoded}};
 }
 
 // One gang goes through its steps at a time. They are sent with its lease's key.

@@ -71,7 +71,7 @@ INSTANTIATE_TEST_SUITE_P(SleepingAndSpinning, Placing, testing::Bool());
 TEST_P(Placing, ABurstGetsEveryThreadAtOnceAndGivesThemBackAfterwards) {
   run_for(5s);
   EXPECT_EQ(threads(), 1);
-  loads.assign(8, 0.75);
+  loads.assign(8, 0.7);
   run_for(20ms);
   EXPECT_EQ(threads(), 8);
   run_for(5s);
@@ -112,7 +112,7 @@ TEST_P(Placing, OneBusyFrontendHasAThreadToItself) {
 }
 
 TEST_P(Placing, OnlyThreadsThatSpinShareFrontendsToSaveAThread) {
-  loads.assign(8, 0.48);
+  loads.assign(8, 0.44);
   run_for(3s);
   EXPECT_EQ(threads(), GetParam() ? 5 : 8);
   const auto is_shared = [](const Crew& crew) { return crew.all.count() > 1; };

@@ -1,0 +1,87 @@
+// What the record store keeps. In a snapshot each row is RecordKind::kRecordStore, its StoreRow,
+// its Position and its fields.
+#pragma once
+
+#include <cstdint>
+
+#include "leases/containers/inline_bytes.h"
+#include "leases/containers/snapshot_format.h"
+#include "wire/codec.h"
+
+namespace tidelock::leases {
+
+class RecordKey;
+
+enum class StoreRow : std::uint8_t {
+  kShapes,  // The TableShape of each of the rest, with no Position. First, unless there is no row.
+  kSpace,
+  kVersion,
+  kPart,
+  kLast = kPart
+};
+
+struct SpaceRow {
+  static constexpr StoreRow kStoreRow = StoreRow::kSpace;
+
+  Bytes name;
+  SpaceQuota quota;
+  RecordRevision revision;
+  RecordRevision floor;
+  LeaseTime paid_until;  // When its rate will have paid for all its commits.
+  bool removed = false;  // It stays until its history has been freed.
+};
+
+// What one put or deletion made of one key.
+struct Version {
+  Position space = 0;
+  std::uint32_t place = 0;  // Among its commit's changes, from 1; zero once it is not history.
+  RecordKey* key = nullptr;
+  RecordRevision revision;  // These are as in a Record.
+  RecordRevision created;
+  std::uint64_t version = 0;
+  // Of the key and the value. A fingerprint takes this, so that large values do not slow it.
+  std::uint64_t digest = 0;
+  InlineBytes<72> value;
+
+  [[nodiscard]] bool is_deletion() const { return version == 0; }
+};
+
+struct SavedVersion {
+  static constexpr StoreRow kStoreRow = StoreRow::kVersion;
+
+  Position space = 0;
+  std::uint32_t place = 0;
+  ByteView key;
+  RecordRevision revision;
+  RecordRevision created;
+  std::uint64_t version = 0;
+  ByteView value;
+};
+
+struct PartRow {
+  static constexpr StoreRow kStoreRow = StoreRow::kPart;
+
+  Position space = 0;
+  UploadId upload;
+  std::uint8_t index = 0;
+  LeaseTime deadline;
+  InlineBytes<16> bytes;
+};
+
+[[nodiscard]] constexpr std::uint64_t bytes_of_version(ByteView key, ByteView value) {
+  return kBytesPerVersion + key.size() + value.size();
+}
+
+template <class Row>
+  requires requires { Row::kStoreRow; }
+void save(Bytes& out, Position position, const Row& row) {
+  wire::Pen pen(out);
+  wire::put(pen, RecordKind::kRecordStore);
+  wire::put(pen, Row::kStoreRow);
+  wire::put(pen, position);
+  wire::put(pen, row);
+}
+
+void save(Bytes& out, Position position, const Version& row);
+
+}  // namespace tidelock::leases

@@ -21,6 +21,7 @@ const (
 	ErrUnsupported Code = "unsupported"  // This system has no clock that is safe for holding a lease.
 
 	ErrConditionFailed Code = "condition_failed" // The lease that the Condition names has ended.
+	ErrConflict        Code = "conflict"         // A record is not as a Guard or a revision says.
 )
 
 const (
@@ -85,6 +86,9 @@ func errorOf(r result) error {
 	case historyGone:
 		return &Error{Code: ErrHistoryGone, Message: fmt.Sprintf("that history is gone: a watch can now "+
 			"resume after revisions %d to %d; start a new one, and list the names again", r.Earliest, r.Newest)}
+	case guardFailed:
+		return &Error{Code: ErrConflict, Message: fmt.Sprintf(
+			"nothing was done: the records are not as guard %d expects; read them again", r.Guard)}
 	case failed:
 		if code, final := finalCodes[r.Reason]; final {
 			return &Error{Code: code, Message: r.Message}

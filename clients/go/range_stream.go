@@ -124,10 +124,14 @@ func (s *rangeStream) next(ctx context.Context, interval time.Duration) (pieces 
 		}
 		wakeAt = least(wakeAt, s.readAt)
 	}
-	if s.client.open.Err() != nil {
-		return nil, &Error{Code: ErrNotExecuted, Message: "nothing was done: the client is closed"}
+	return nil, s.client.endOfWatch(ctx)
+}
+
+func (c *Client) endOfWatch(ctx context.Context) error {
+	if c.open.Err() != nil {
+		return &Error{Code: ErrNotExecuted, Message: "nothing was done: the client is closed"}
 	}
-	return nil, &Error{Code: ErrNotExecuted, Message: "nothing changed before the wait was over", cause: ctx.Err()}
+	return &Error{Code: ErrNotExecuted, Message: "nothing changed before the wait was over", cause: ctx.Err()}
 }
 
 func (s *rangeStream) advance() Instant {

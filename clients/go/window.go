@@ -47,11 +47,16 @@ type window struct {
 // workOf is what a rate charges for an operation or a read, apart from its length.
 func workOf(message any) int64 {
 	switch message := message.(type) {
-	case acquire, get, inspect, adopt, setValue:
+	case acquire, get, inspect, adopt, setValue, recordWrite:
 		return 2
 	case gangStep:
 		add, _ := message.Action.(gangAdd)
 		return int64(2 + least(len(add.Names)/3, mostPartNames)/2)
+	case recordRead:
+		if list, ok := message.Query.(listRecords); ok && list.Keys.Prefix == nil {
+			return 2
+		}
+		return 8
 	case readGang:
 		return 8
 	case acquireAll:

@@ -83,7 +83,8 @@ typedef enum tidelock_status {
    * writes, and somebody else may hold the name. The client is releasing the grant. */
   TIDELOCK_STALE_GRANT = 14,
 
-  TIDELOCK_CONDITION_FAILED = 15 /* The lease in `if_held` has ended. Nothing was done. */
+  TIDELOCK_CONDITION_FAILED = 15, /* The lease in `if_held` has ended. Nothing was done. */
+  TIDELOCK_CONFLICT = 16 /* A record is not as `if_revision` or a guard says. Nothing was done. */
 } tidelock_status;
 
 /* Whoever has this controls a lease or a transfer ticket, from any client. Keep it secret. As text,
@@ -176,6 +177,17 @@ typedef struct tidelock_change {
   bool in_gang;
 } tidelock_change;
 
+/* A small permanent value. A zero byte follows its key and its value, beyond their sizes. */
+typedef struct tidelock_record {
+  const char* key; /* 1 to 1,024 bytes, of any kind. */
+  size_t key_size;
+  const char* value; /* Up to 65,536 bytes. */
+  size_t value_size;
+  uint64_t revision; /* A fencing token. They rise with every commit, but not in steps of one. */
+  uint64_t created;  /* The revision of its first put. */
+  uint64_t version;  /* How many puts it has had since then. Zero for a deletion, in a watch. */
+} tidelock_record;
+
 /* How a call ended. It belongs to the call, and so does all that it points to. Each function names
  * the fields that it fills. The others are zero. */
 typedef struct tidelock_result {
@@ -198,6 +210,10 @@ typedef struct tidelock_result {
   bool changed;
   uint32_t holder_count;
   tidelock_gang gang;
+  const tidelock_record* records;
+  size_t records_size;
+  uint64_t revision;
+  uint32_t deleted;
 } tidelock_result;
 
 /* Blocks until the call has ended, for up to timeout_ms. Returns NULL if the call has not ended.
@@ -497,6 +513,80 @@ tidelock_call* tidelock_mirror_next(tidelock_mirror* mirror, uint64_t after, int
 
 /* Ends once the mirror reflects every call that had ended before it began. It fills `through`. */
 tidelock_call* tidelock_mirror_sync(tidelock_mirror* mirror);
+
+/* ---- Records ---- */
+
+/* Records outlive any lease. They are in a space, which an operator makes with `tidelock
+ * add-space`. A pointer to bytes or to an array may be NULL if its size is 0. */
+
+typedef enum tidelock_keys_kind {
+  TIDELOCK_KEYS_ONE = 0,    /* Only `key`. */
+  TIDELOCK_KEYS_PREFIX = 1, /* All that start with `key`. */
+  TIDELOCK_KEYS_RANGE = 2   /* From `key` up to `end`, which is left out. An empty `end` is none. */
+} tidelock_keys_kind;
+
+/* Keys sort as unsigned bytes. */
+typedef struct tidelock_keys {
+  tidelock_keys_kind kind;
+  const char* key;
+  size_t key_size;
+  const char* end;
+  size_t end_size;
+} tidelock_keys;
+
+/* It holds if `keys` has `count` records, and none has changed after `revision`. */
+typedef struct tidelock_guard {
+  tidelock_keys keys;
+  uint32_t count;
+  uint64_t revision;
+} tidelock_guard;
+
+typedef struct tidelock_put {
+  const char* key;
+  size_t key_size;
+  const char* value;
+  size_t value_size;
+} tidelock_put;
+
+/* Up to 68 KiB, which may guard 1,024 records and change 1,024. A key that is put may be in no
+ * other change. */
+typedef struct tidelock_commit {
+  const tidelock_guard* guards;
+  size_t guards_size;
+  const tidelock_put* puts;
+  size_t puts_size;
+  const tidelock_keys* deletes;
+  size_t deletes_size;
+  tidelock_condition if_held;
+} tidelock_commit;
+
+/* The three writes fill `deleted`, and `revision`: their own, or the space's if they changed
+ * nothing. Unless if_revision is NULL, the first two end as TIDELOCK_CONFLICT if the record has
+ * changed since *if_revision; or, with zero, if it exists. */
+tidelock_call* tidelock_put_record(tidelock_client* client, const char* space, const char* key,
+                                   size_t key_size, const char* value, size_t value_size,
+                                   const uint64_t* if_revision, const tidelock_condition* if_held);
+tidelock_call* tidelock_delete_record(tidelock_client* client, const char* space, const char* key,
+                                      size_t key_size, const uint64_t* if_revision,
+                                      const tidelock_condition* if_held);
+/* If every guard holds, it makes all the changes at one revision. Otherwise it makes none. */
+tidelock_call* tidelock_commit_records(tidelock_client* client, const char* space,
+                                       const tidelock_commit* commit);
+
+/* Fills `records` with the one record, or with none. */
+tidelock_call* tidelock_get_record(tidelock_client* client, const char* space, const char* key,
+                                   size_t key_size);
+/* Fills `records` in the order of their keys, all as of `revision`: that is `at`, or the newest if
+ * `at` is TIDELOCK_NEWEST or zero. `more` says that `limit` has left some out; zero is no limit. */
+tidelock_call* tidelock_list_records(tidelock_client* client, const char* space, tidelock_keys keys,
+                                     uint32_t limit, uint64_t at);
+/* One step of a watch. It fills `records` with the next changes after revision `after`, oldest
+ * first, and those of one commit together. After wait_ms, or when the client closes, there may be
+ * none. Begin with a list's `revision`, or with TIDELOCK_NEWEST, and go on with each result's
+ * `revision`. It asks every interval_ms; zero means 100. */
+tidelock_call* tidelock_watch_records(tidelock_client* client, const char* space,
+                                      tidelock_keys keys, uint64_t after, int64_t wait_ms,
+                                      int64_t interval_ms);
 
 #ifdef __cplusplus
 }

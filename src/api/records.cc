@@ -39,9 +39,10 @@ std::vector<Record> records_of(client::RecordList& list) {
 
 Failure failure_of(const client::Reply& reply, const Engine& engine) {
   if (const auto* failed = reply.as<leases::GuardFailed>()) {
-    return {Code::kConflict,
-            fmt::format("nothing was done: the records are not as guard {} expects; read them again",
-                        failed->guard)};
+    return {
+        Code::kConflict,
+        fmt::format("nothing was done: the records are not as guard {} expects; read them again",
+                    failed->guard)};
   }
   if (reply.as<leases::CommitDeferred>() != nullptr) {
     return {Code::kFull,
@@ -71,11 +72,11 @@ client::ListHandler expect_list(const Engine& engine, std::shared_ptr<detail::Me
 template <class T>
 Pending<T> list_as(Engine& engine, client::RecordQuery query, unsigned limit, auto make) {
   if (leases::Problem problem = find_problem_in(query)) return api::invalid<T>(engine, *problem);
-  return engine.begin<T>([&engine, query = std::move(query), limit, make](const auto& meeting,
-                                                                          Instant now) mutable {
-    list_records(api::record_port(engine), std::move(query), limit, now,
-                 expect_list(engine, meeting, make));
-  });
+  return engine.begin<T>(
+      [&engine, query = std::move(query), limit, make](const auto& meeting, Instant now) mutable {
+        list_records(api::record_port(engine), std::move(query), limit, now,
+                     expect_list(engine, meeting, make));
+      });
 }
 
 // `request` gives Spaces, which begin with the one that is named if it exists.
@@ -85,7 +86,8 @@ Pending<SpaceInfo> describe(Engine& engine, const std::string& name, const auto&
   }
   return engine.begin<SpaceInfo>([&engine, name, request](const auto& meeting, Instant now) {
     const auto make = [name](const leases::Spaces& page, auto&) -> Result<SpaceInfo> {
-      if (!page.spaces.empty() && page.spaces[0].name == name) return api::to_public(page.spaces[0]);
+      if (!page.spaces.empty() && page.spaces[0].name == name)
+        return api::to_public(page.spaces[0]);
       return Failure{Code::kInvalid, leases::no_such_space(name).message};
     };
     if constexpr (std::convertible_to<decltype(request), leases::RecordRead>) {
@@ -102,10 +104,28 @@ client::RecordPort api::record_port(Engine& engine, std::shared_ptr<bool> unwant
   return {.write = [&engine](auto... call) { engine.client().write(std::move(call)...); },
           .read = [&engine](auto... call) { engine.client().read(std::move(call)...); },
           .at = [&engine](Instant when, Engine::Job job) { engine.run_at(when, std::move(job)); },
-          .is_unwanted = [&engine, unwanted = std::move(unwanted)] {
-            return engine.is_closing() || (unwanted && *unwanted);
-          },
+          .is_unwanted =
+              [&engine, unwanted = std::move(unwanted)] {
+                return engine.is_closing() || (unwanted && *unwanted);
+              },
           .retry_for = engine.client().settings().retry_for};
+}
+
+Pending<RecordChanges> api::next_changes(Engine& engine, std::string space, KeyRange keys,
+                                         RecordWatchOptions options, Millis wait,
+                                         std::shared_ptr<bool> unwanted) {
+  const client::RecordQuery query{std::move(space), range_of(std::move(keys)), {options.after}};
+  if (leases::Problem problem = find_problem_in(query))
+    return invalid<RecordChanges>(engine, *problem);
+  const auto make = [](client::RecordList& list) {
+    return RecordChanges{records_of(list), list.at.value};
+  };
+  return engine.begin<RecordChanges>([=, &engine, unwanted = std::move(unwanted)](
+                                         const auto& meeting, Instant now) {
+    await_record_changes(record_port(engine, unwanted), query, std::min(options.interval, kLongest),
+                         now + std::clamp(wait, 0ms, kLongest), now,
+                         expect_list(engine, meeting, make));
+  });
 }
 
 Commit api::commit_of(std::variant<Commit::Put, Commit::Erase> change, WriteOptions options) {
@@ -162,9 +182,10 @@ Pending<std::optional<Record>> Space::get(std::string key) const {
 }
 
 Pending<Records> Space::list(KeyRange keys, ListOptions options) const {
-  return list_as<Records>(
-      *engine_, {name_, range_of(std::move(keys)), {options.at}}, options.limit,
-      [](client::RecordList& list) { return Records{records_of(list), list.at.value, list.more}; });
+  return list_as<Records>(*engine_, {name_, range_of(std::move(keys)), {options.at}}, options.limit,
+                          [](client::RecordList& list) {
+                            return Records{records_of(list), list.at.value, list.more};
+                          });
 }
 
 Pending<Committed> Space::put(std::string key, std::string value, WriteOptions options) const {
@@ -227,23 +248,23 @@ Pending<RecordWatch> Space::watch(KeyRange keys, RecordWatchOptions options) con
 }
 
 Pending<RecordChanges> RecordWatch::next(Millis wait) {
-  return state_->engine->begin<RecordChanges>([state = state_, wait](const auto& meeting,
-                                                                     Instant now) {
-    if (std::exchange(state->in_use, true)) {
-      return meeting->finish(Failure{Code::kInvalid, "the last next() has yet to end"});
-    }
-    state->query.revision = {state->through};
-    const auto tell = expect_list(*state->engine, meeting, [state](client::RecordList& list) {
-      state->through = list.at.value;
-      return RecordChanges{records_of(list), list.at.value};
-    });
-    await_record_changes(api::record_port(*state->engine), state->query, state->interval,
-                         now + std::clamp(wait, 0ms, kLongest), now,
-                         [state, tell](client::RecordList list, const client::Reply* failure) {
-                           state->in_use = false;
-                           tell(std::move(list), failure);
-                         });
-  });
+  return state_->engine->begin<RecordChanges>(
+      [state = state_, wait](const auto& meeting, Instant now) {
+        if (std::exchange(state->in_use, true)) {
+          return meeting->finish(Failure{Code::kInvalid, "the last next() has yet to end"});
+        }
+        state->query.revision = {state->through};
+        const auto tell = expect_list(*state->engine, meeting, [state](client::RecordList& list) {
+          state->through = list.at.value;
+          return RecordChanges{records_of(list), list.at.value};
+        });
+        await_record_changes(api::record_port(*state->engine), state->query, state->interval,
+                             now + std::clamp(wait, 0ms, kLongest), now,
+                             [state, tell](client::RecordList list, const client::Reply* failure) {
+                               state->in_use = false;
+                               tell(std::move(list), failure);
+                             });
+      });
 }
 
 Token RecordWatch::revision() const { return state_->through; }

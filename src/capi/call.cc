@@ -70,8 +70,9 @@ tidelock_status status_of(const Failure& failure) {
     case kStaleGrant:
       return TIDELOCK_STALE_GRANT;
     case kConditionFailed:
-    case kConflict:
       return TIDELOCK_CONDITION_FAILED;
+    case kConflict:
+      return TIDELOCK_CONFLICT;
     case kUnknown:
       break;
   }
@@ -209,6 +210,23 @@ void tidelock_call::keep(capi::WatchStep step) {
   result_.changes_size = change_views_.size();
   result_.through = step.changes.through;
   result_.more = step.more;
+}
+
+void tidelock_call::keep(Committed committed) {
+  result_.revision = committed.revision;
+  result_.deleted = committed.deleted;
+}
+
+void tidelock_call::keep(Records list) {
+  records_ = std::move(list.records);
+  for (const auto& [key, value, revision, created, version] : records_) {
+    record_views_.push_back(
+        {key.c_str(), key.size(), value.c_str(), value.size(), revision, created, version});
+  }
+  result_.records = record_views_.data();
+  result_.records_size = record_views_.size();
+  result_.revision = list.revision;
+  result_.more = list.more;
 }
 
 void tidelock_call::keep(Snapshot snapshot) {

@@ -106,6 +106,11 @@ struct tidelock_call {  // NOLINT(readability-identifier-naming)
   void keep(tidelock::Revision revision) { result_.through = revision; }
   void keep(tidelock::capi::Warning warning);
   void keep(tidelock::CordonState state);
+  void keep(tidelock::Committed committed);
+  void keep(tidelock::Records list);
+  void keep(tidelock::RecordChanges step) {
+    keep(tidelock::Records{std::move(step.changes), step.through});
+  }
   void keep(tidelock::Released) {}
   void keep(tidelock::HandedOff) {}
   void keep(tidelock::ValueSet) {}
@@ -138,6 +143,8 @@ struct tidelock_call {  // NOLINT(readability-identifier-naming)
   tidelock::Gang gang_;
   std::vector<tidelock_member> member_views_;
   std::vector<tidelock_change> change_views_;
+  std::vector<tidelock::Record> records_;
+  std::vector<tidelock_record> record_views_;
 
   std::mutex winnings_mutex_;  // Guards the rest, once the call has ended.
   std::optional<tidelock::Mirror> mirror_;

@@ -6,16 +6,10 @@
 #include "api/calls.h"
 #include "api/ranges.h"
 #include "base/error.h"
+#include "capi/client.h"
 #include "capi/open_engines.h"
-#include "capi/warnings.h"
 
 using namespace tidelock;
-
-struct tidelock_client {  // NOLINT(readability-identifier-naming)
-  std::shared_ptr<api::Engine> engine;
-  std::shared_ptr<capi::Warnings> warnings;
-  Client client{engine};
-};
 
 namespace tidelock::capi {
 namespace {
@@ -30,13 +24,6 @@ bool has_known_size(const Options* options) {
 }
 
 std::string text_or_empty(const char* text) { return text != nullptr ? text : ""; }
-
-Handle from_c(tidelock_handle handle) { return {handle.token, handle.secret, handle.saved}; }
-
-std::optional<Condition> from_c(const tidelock_condition* condition) {
-  if (condition == nullptr || condition->name == nullptr) return std::nullopt;
-  return Condition{condition->name, condition->token};
-}
 
 api::Setup setup_from(const tidelock_options& given, std::shared_ptr<Warnings> warnings) {
   ClientOptions options{.config_file = text_or_empty(given.config_file),

@@ -43,7 +43,10 @@ using ListHandler = std::function<void(RecordList, const Reply* failure)>;
 struct RecordQuery {
   Bytes space;
   leases::KeyRange keys;
-  leases::RecordRevision revision;  // A list is at this, and changes are after it. Zero: the newest.
+  leases::RecordRevision
+      revision;  // A list is at this, and changes are after it. Zero: the newest.
+  std::size_t enough_bytes =
+      SIZE_MAX;  // A list that has this many ends with its page, and has `more`.
 };
 
 [[nodiscard]] leases::Problem find_problem_in(const RecordQuery& query);

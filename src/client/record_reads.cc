@@ -117,6 +117,7 @@ class Lister : public Pager {
   void begin_again(Instant now) {
     keys_ = keys_around(query_.keys);
     list_ = {.at = query_.revision};
+    bytes_ = 0;
     read_on(now);
   }
 
@@ -133,10 +134,14 @@ class Lister : public Pager {
       if (!query_.keys.contains(record.key)) break;
       list_.more = limit_ != 0 && list_.records.size() == limit_;
       if (list_.more) break;
+      bytes_ += record.key.size() + record.value.size();
       list_.records.push_back(std::move(record));
     }
     if (!page.skip_to.empty()) keys_.from = std::move(page.skip_to);
-    if (page.more && !list_.more && query_.keys.contains(keys_.from)) return read_on(now);
+    if (page.more && !list_.more && query_.keys.contains(keys_.from)) {
+      if (bytes_ < query_.enough_bytes) return read_on(now);
+      list_.more = true;
+    }
     on_list_(std::move(list_), nullptr);
   }
 
@@ -151,6 +156,7 @@ class Lister : public Pager {
   Instant give_up_at_;
   RecordRead::Keys keys_;
   RecordList list_;
+  std::size_t bytes_ = 0;  // Of its keys and values.
 };
 
 class Follower : public Pager {

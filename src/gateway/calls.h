@@ -6,9 +6,14 @@
 
 #include "client/gang_call.h"
 #include "gateway/idempotency.h"
+#include "gateway/record_requests.h"
 #include "gateway/upstream.h"
 
 namespace tidelock::gateway {
+
+// So that load balancers keep a quiet stream open, and its reader can resume from a recent
+// revision.
+inline constexpr Duration kProgressInterval = 1s;
 
 struct Caller {
   // Ask this only of a request that is waiting for others. Any other is finished and answered.
@@ -20,8 +25,12 @@ struct Caller {
   std::shared_ptr<Pool> pool;
 };
 
-// Has the server read a large body, once a frontend has accepted the caller's key.
-void admit_large_body(Upstream& upstream, const Caller& caller);
+[[nodiscard]] http::Response response_to_read(const PooledClient& client,
+                                              const client::Reply& reply);
+
+// Has the server read a large body, once a frontend has accepted the caller's key. If not, the
+// request is refused with `outcome`.
+void admit_large_body(Upstream& upstream, const Caller& caller, Outcome outcome);
 
 void serve_read(Upstream& upstream, const Caller& caller, const leases::Request& request);
 void serve_gang(Upstream& upstream, const Caller& caller, client::GangRequest request);
@@ -29,5 +38,8 @@ void serve_gang(Upstream& upstream, const Caller& caller, const leases::ReadGang
 void serve_watch(Upstream& upstream, Caller caller, leases::ReadRange range);
 void serve_write(Upstream& upstream, Caller caller, leases::Relay write,
                  const std::optional<Idempotency>& idempotency);
+void serve_commit(Upstream& upstream, const Caller& caller, client::CommitRequest request,
+                  const std::optional<Idempotency>& idempotency);
+void serve_record_read(Upstream& upstream, const Caller& caller, RecordReading read);
 
 }  // namespace tidelock::gateway

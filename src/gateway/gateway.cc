@@ -50,9 +50,10 @@ class Router final : public http::Handler {
   }
 
   bool consider_large_body(const std::shared_ptr<http::Exchange>& exchange) override {
-    if (exchange->request().path != kAcquireGangPath) return false;
+    const std::string& path = exchange->request().path;
+    if (path != kAcquireGangPath && method_for_records(path) != "POST") return false;
     try {
-      admit_large_body(upstream_, {exchange, upstream_.admit(*exchange, http::Work::kNew)});
+      admit_large_body(upstream_, admit(exchange, http::Work::kNew), outcome_of_refusal(*exchange));
     } catch (const Refusal& refused) {
       exchange->respond(response_for(refused));
     }
@@ -80,6 +81,11 @@ class Router final : public http::Handler {
   }
 
   void read(const std::shared_ptr<http::Exchange>& exchange) {
+    if (method_for_records(exchange->request().path)) {
+      RecordReading reading = parse_record_read(*exchange);
+      return serve_record_read(upstream_, {exchange, upstream_.admit(*exchange, http::Work::kNew)},
+                               std::move(reading));
+    }
     leases::Request request = parse_read(*exchange);
     Caller caller{exchange, upstream_.admit(*exchange, http::Work::kNew)};
     if (auto* watch = std::get_if<leases::ReadRange>(&request)) {
@@ -92,20 +98,40 @@ class Router final : public http::Handler {
 
   void write(const std::shared_ptr<http::Exchange>& exchange) {
     if (exchange->request().path == kAcquireGangPath) return acquire_gang(exchange);
+    if (method_for_records(exchange->request().path)) return commit(exchange);
     leases::Relay operation = parse_write(exchange->request());
-    std::optional<Idempotency> idempotency;
-    if (const std::optional header = exchange->header("Idempotency-Key")) {
-      idempotency.emplace(*header, operation, std::chrono::system_clock::now());
-    }
-    Caller caller{exchange};
-    try {
-      const bool is_upkeep = leases::traits_of(operation.operation).is_upkeep();
-      caller.pool = upstream_.admit(*exchange, is_upkeep ? http::Work::kUpkeep : http::Work::kNew);
-    } catch (Refusal& refused) {
-      if (idempotency) refused.outcome = Outcome::kUnknown;
-      throw;
-    }
-    serve_write(upstream_, std::move(caller), std::move(operation), idempotency);
+    const std::optional idempotency = idempotency_of(*exchange, operation);
+    const bool is_upkeep = leases::traits_of(operation.operation).is_upkeep();
+    serve_write(upstream_, admit(exchange, is_upkeep ? http::Work::kUpkeep : http::Work::kNew),
+                std::move(operation), idempotency);
+  }
+
+  // Every attempt has another upload id, so the key stands for the commit as if it had no parts.
+  void commit(const std::shared_ptr<http::Exchange>& exchange) {
+    client::CommitRequest request = parse_commit(exchange->request());
+    const leases::RecordWrite whole{request.space,
+                                    leases::RecordWrite::Finish{{}, 0, request.encoded}};
+    const std::optional idempotency = idempotency_of(*exchange, {whole, {}, request.condition});
+    serve_commit(upstream_, admit(exchange, http::Work::kNew), std::move(request), idempotency);
+  }
+
+  static std::optional<Idempotency> idempotency_of(const http::Exchange& exchange,
+                                                   const leases::Relay& write) {
+    const std::optional header = exchange.header("Idempotency-Key");
+    if (!header) return std::nullopt;
+    return Idempotency(*header, write, std::chrono::system_clock::now());
+  }
+
+  // An earlier attempt with the same idempotency key may have run.
+  static Outcome outcome_of_refusal(const http::Exchange& write) {
+    return write.header("Idempotency-Key") ? Outcome::kUnknown : Outcome::kNotExecuted;
+  }
+
+  Caller admit(const std::shared_ptr<http::Exchange>& write, http::Work work) try {
+    return {write, upstream_.admit(*write, work)};
+  } catch (Refusal& refused) {
+    refused.outcome = outcome_of_refusal(*write);
+    throw;
   }
 
   void acquire_gang(const std::shared_ptr<http::Exchange>& exchange) {

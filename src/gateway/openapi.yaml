@@ -317,6 +317,119 @@ paths:
             of one name, as `get` gives them, and then a `loaded` has a Progress with `exact_from`.
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/put-record:
+    post:
+      operationId: putRecord
+      summary: Set a record
+      parameters: [$ref: '#/components/parameters/IdempotencyKey']
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PutRecordRequest'}}}
+      responses:
+        '200':
+          description: Done.
+          headers: {Idempotent-Replayed: {$ref: '#/components/headers/IdempotentReplayed'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Committed'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/delete-record:
+    post:
+      operationId: deleteRecord
+      summary: Remove a record, if there is one
+      parameters: [$ref: '#/components/parameters/IdempotencyKey']
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/DeleteRecordRequest'}}}
+      responses:
+        '200':
+          description: Done.
+          headers: {Idempotent-Replayed: {$ref: '#/components/headers/IdempotentReplayed'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Committed'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/commit-records:
+    post:
+      operationId: commitRecords
+      summary: Check some guards, and make several changes at one revision or none
+      parameters: [$ref: '#/components/parameters/IdempotencyKey']
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CommitRecordsRequest'}}}
+      responses:
+        '200':
+          description: Done.
+          headers: {Idempotent-Replayed: {$ref: '#/components/headers/IdempotentReplayed'}}
+          content: {application/json: {schema: {$ref: '#/components/schemas/Committed'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/get-record:
+    get:
+      operationId: getRecord
+      summary: Read a record
+      parameters:
+        - {name: space, in: query, required: true, schema: {$ref: '#/components/schemas/Space'}}
+        - {name: key, in: query, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: key_base64, in: query, schema: {$ref: '#/components/schemas/KeyBase64'}}
+      responses:
+        '200':
+          description: If there is none, `exists` is false and `revision` is 0.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Record'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/list-records:
+    get:
+      operationId: listRecords
+      summary: Read a page of the records of a key, a prefix or a range, by default all
+      parameters:
+        - {name: space, in: query, required: true, schema: {$ref: '#/components/schemas/Space'}}
+        - {name: key, in: query, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: key_base64, in: query, schema: {$ref: '#/components/schemas/KeyBase64'}}
+        - {name: prefix, in: query, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: prefix_base64, in: query, schema: {$ref: '#/components/schemas/KeyBase64'}}
+        - {name: from, in: query, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: from_base64, in: query, schema: {$ref: '#/components/schemas/KeyBase64'}}
+        - {name: end, in: query, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: end_base64, in: query, schema: {$ref: '#/components/schemas/KeyBase64'}}
+        - {name: after, in: query, description: The last page's last key., schema: {$ref: '#/components/schemas/Key'}}
+        - {name: after_base64, in: query, schema: {$ref: '#/components/schemas/KeyBase64'}}
+        - name: at
+          in: query
+          description: A revision, by default the newest. For later pages, pass the first page's.
+          schema: {$ref: '#/components/schemas/Decimal'}
+        - name: limit
+          in: query
+          description: A page has at most 1000 records, and ends soon after 256 KiB.
+          schema: {type: integer, minimum: 1}
+      responses:
+        '200':
+          description: In the byte order of their keys.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Records'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/watch-records:
+    get:
+      operationId: watchRecords
+      summary: Follow the changes to a key, a prefix or a range, by default all
+      parameters:
+        - {name: space, in: query, required: true, schema: {$ref: '#/components/schemas/Space'}}
+        - {name: key, in: query, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: key_base64, in: query, schema: {$ref: '#/components/schemas/KeyBase64'}}
+        - {name: prefix, in: query, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: prefix_base64, in: query, schema: {$ref: '#/components/schemas/KeyBase64'}}
+        - {name: from, in: query, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: from_base64, in: query, schema: {$ref: '#/components/schemas/KeyBase64'}}
+        - {name: end, in: query, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: end_base64, in: query, schema: {$ref: '#/components/schemas/KeyBase64'}}
+        - name: after
+          in: query
+          description: A revision, such as a list's. The default, and 0, is the newest.
+          schema: {$ref: '#/components/schemas/Decimal'}
+        - name: Last-Event-ID
+          in: header
+          description: Overrides `after`.
+          schema: {$ref: '#/components/schemas/Decimal'}
+      responses:
+        '200':
+          description: |
+            Server-sent events, whose `id` is the revision to resume after. The data of a `commit`
+            is a RecordChanges. The `progress` and `error` events are those of /v1/watch.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Failure'}
   /healthz:
     get:
       operationId: health
@@ -690,6 +803,125 @@ components:
         revision: {$ref: '#/components/schemas/Decimal'}
         exact_from: {$ref: '#/components/schemas/Decimal'}
 
+    Space: {type: string, pattern: '^[!-~]{1,64}$', description: One that `tidelock add-space` has made.}
+    Key: {type: string, description: 'A key has 1 to 1,024 bytes.'}
+    KeyBase64: {type: string, description: 'In place of the field without `_base64`, for any bytes.'}
+    RecordValue: {type: string, description: 'Up to 65,536 bytes of UTF-8.'}
+    RecordValueBase64: {type: string, description: 'In place of `value`, for any bytes.'}
+    IfRevision:
+      type: string
+      pattern: '^[0-9]{1,20}$'
+      description: The write fails as `conflict` if the record has changed since this revision. With 0, it must be absent.
+
+    PutRecordRequest:
+      type: object
+      required: [space]
+      properties:
+        space: {$ref: '#/components/schemas/Space'}
+        key: {$ref: '#/components/schemas/Key'}
+        key_base64: {$ref: '#/components/schemas/KeyBase64'}
+        value: {$ref: '#/components/schemas/RecordValue'}
+        value_base64: {$ref: '#/components/schemas/RecordValueBase64'}
+        if_revision: {$ref: '#/components/schemas/IfRevision'}
+        if_held_name: {$ref: '#/components/schemas/IfHeldName'}
+        if_held_token: {$ref: '#/components/schemas/Decimal'}
+
+    DeleteRecordRequest:
+      type: object
+      required: [space]
+      properties:
+        space: {$ref: '#/components/schemas/Space'}
+        key: {$ref: '#/components/schemas/Key'}
+        key_base64: {$ref: '#/components/schemas/KeyBase64'}
+        if_revision: {$ref: '#/components/schemas/IfRevision'}
+        if_held_name: {$ref: '#/components/schemas/IfHeldName'}
+        if_held_token: {$ref: '#/components/schemas/Decimal'}
+
+    CommitRecordsRequest:
+      type: object
+      description: Up to 68 KiB. A key that is put may be in no other change.
+      required: [space]
+      properties:
+        space: {$ref: '#/components/schemas/Space'}
+        guards: {type: array, items: {$ref: '#/components/schemas/Guard'}}
+        puts: {type: array, items: {$ref: '#/components/schemas/Put'}}
+        deletes: {type: array, items: {$ref: '#/components/schemas/Keys'}}
+        if_held_name: {$ref: '#/components/schemas/IfHeldName'}
+        if_held_token: {$ref: '#/components/schemas/Decimal'}
+
+    Keys:
+      type: object
+      description: One `key`; or a `prefix`; or the keys `from` one and below any `end`.
+      properties:
+        key: {$ref: '#/components/schemas/Key'}
+        key_base64: {$ref: '#/components/schemas/KeyBase64'}
+        prefix: {$ref: '#/components/schemas/Key'}
+        prefix_base64: {$ref: '#/components/schemas/KeyBase64'}
+        from: {$ref: '#/components/schemas/Key'}
+        from_base64: {$ref: '#/components/schemas/KeyBase64'}
+        end: {$ref: '#/components/schemas/Key'}
+        end_base64: {$ref: '#/components/schemas/KeyBase64'}
+
+    Guard:
+      type: object
+      description: The keys, named as in Keys, have `count` records, and none has changed after `revision`.
+      required: [revision]
+      properties:
+        key: {$ref: '#/components/schemas/Key'}
+        key_base64: {$ref: '#/components/schemas/KeyBase64'}
+        prefix: {$ref: '#/components/schemas/Key'}
+        prefix_base64: {$ref: '#/components/schemas/KeyBase64'}
+        from: {$ref: '#/components/schemas/Key'}
+        from_base64: {$ref: '#/components/schemas/KeyBase64'}
+        end: {$ref: '#/components/schemas/Key'}
+        end_base64: {$ref: '#/components/schemas/KeyBase64'}
+        revision: {$ref: '#/components/schemas/Decimal'}
+        count: {type: integer, minimum: 0, maximum: 1024, description: 'By default 1, or 0 if `revision` is 0.'}
+
+    Put:
+      type: object
+      properties:
+        key: {$ref: '#/components/schemas/Key'}
+        key_base64: {$ref: '#/components/schemas/KeyBase64'}
+        value: {$ref: '#/components/schemas/RecordValue'}
+        value_base64: {$ref: '#/components/schemas/RecordValueBase64'}
+
+    Committed:
+      type: object
+      description: The revision is the commit's; or the space's, if it changed nothing.
+      required: [revision, deleted]
+      properties:
+        revision: {$ref: '#/components/schemas/Decimal'}
+        deleted: {$ref: '#/components/schemas/Count'}
+
+    Record:
+      type: object
+      required: [exists, revision, created, version]
+      properties:
+        key: {$ref: '#/components/schemas/Key'}
+        key_base64: {$ref: '#/components/schemas/KeyBase64'}
+        exists: {type: boolean, description: 'False if it is absent, or in a watch if it was deleted.'}
+        revision: {$ref: '#/components/schemas/Decimal'}
+        created: {$ref: '#/components/schemas/Decimal'}
+        version: {type: integer, format: int64, description: How many puts it has had since it was created.}
+        value: {$ref: '#/components/schemas/RecordValue'}
+        value_base64: {$ref: '#/components/schemas/RecordValueBase64'}
+
+    Records:
+      type: object
+      required: [records, revision, more]
+      properties:
+        records: {type: array, items: {$ref: '#/components/schemas/Record'}}
+        revision: {$ref: '#/components/schemas/Decimal'}
+        more: {type: boolean, description: 'Another page follows, which may be empty.'}
+
+    RecordChanges:
+      type: object
+      required: [revision, changes]
+      properties:
+        revision: {$ref: '#/components/schemas/Decimal'}
+        changes: {type: array, items: {$ref: '#/components/schemas/Record'}}
+
     Failure:
       type: object
       required: [code, outcome, error]
@@ -698,14 +930,15 @@ components:
           type: string
           enum: [invalid, unauthenticated, denied, busy, gone, revoked, history_gone, full,
                  unavailable, stale_grant, idempotency_key_reused, idempotency_key_too_old,
-                 condition_failed]
+                 condition_failed, conflict]
         outcome:
           type: string
           enum: [not_executed, unknown]
           description: |
-            `not_executed` means that the request has changed no lease, and never will. With an
+            `not_executed` means that the request has changed nothing, and never will. With an
             Idempotency-Key, that holds for every attempt.
         error: {type: string, description: For a person.}
         busy: {$ref: '#/components/schemas/NameInfo'}
         earliest: {$ref: '#/components/schemas/Decimal'}
         newest: {$ref: '#/components/schemas/Decimal'}
+        guard: {type: integer, description: 'For a `conflict`, the index of the first guard that failed.'}

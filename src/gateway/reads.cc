@@ -6,18 +6,6 @@
 namespace tidelock::gateway {
 namespace {
 
-// So that load balancers keep a quiet stream open, and its reader can resume from a recent
-// revision.
-constexpr Duration kProgressInterval = 1s;
-
-// A read changes nothing, so its outcome is never in doubt.
-http::Response response_to_read(const PooledClient& client, const client::Reply& reply) {
-  if (reply.outcome == client::Outcome::kDone) return response_for(*reply.result);
-  Refusal refusal = client.explain(reply);
-  refusal.outcome = Outcome::kNotExecuted;
-  return response_for(refusal);
-}
-
 // It reads on only once its last events have been sent, so a slow reader holds little memory. The
 // holders, if they are asked for, come after it has noted where its changes begin.
 class WatchStream : public std::enable_shared_from_this<WatchStream> {
@@ -57,9 +45,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     };
     std::string events = take_in(*piece);
     if (std::exchange(has_begun_, true)) return exchange.stream(events, go_on);
-    exchange.begin_stream(
-        {http::Status::kOk, std::move(events), "text/event-stream", {{"X-Accel-Buffering", "no"}}},
-        go_on);
+    exchange.begin_stream(start_of_events(std::move(events)), go_on);
   }
 
   std::string take_in(const leases::Piece& piece) {
@@ -85,18 +71,29 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
 
 }  // namespace
 
+// A read changes nothing, so its outcome is never in doubt.
+http::Response response_to_read(const PooledClient& client, const client::Reply& reply) {
+  if (reply.outcome == client::Outcome::kDone) return response_for(*reply.result);
+  Refusal refusal = client.explain(reply);
+  refusal.outcome = Outcome::kNotExecuted;
+  return response_for(refusal);
+}
+
 // Anybody can make up a key, and a large body costs memory and time. Any read begins the handshake.
-void admit_large_body(Upstream& upstream, const Caller& caller) {
-  const auto read_body = [caller] {
+void admit_large_body(Upstream& upstream, const Caller& caller, Outcome outcome) {
+  const auto read_body = [caller, outcome] {
     if (caller.exchange->read_large_body(caller.pool->party)) return;
-    caller.exchange->respond(response_for(
-        Refusal{kUnavailable, "too many large bodies are arriving; try again in a moment"}));
+    caller.exchange->respond(response_for(Refusal{
+        kUnavailable, "too many large bodies are arriving; try again in a moment", outcome}));
   };
   if (!caller.pool->party->is_in_group()) return read_body();
   const Instant now = net::now();
   PooledClient& client = upstream.client_for(*caller.pool, now);
-  const auto on_reply = [caller, &client, read_body](const client::Reply& reply) {
-    client.is_connected() ? read_body() : caller.exchange->respond(response_to_read(client, reply));
+  const auto on_reply = [caller, &client, read_body, outcome](const client::Reply& reply) {
+    if (client.is_connected()) return read_body();
+    Refusal refusal = client.explain(reply);
+    refusal.outcome = outcome;
+    caller.exchange->respond(response_for(refusal));
   };
   client.read(leases::Validate{"any", {}}, now, http::contained(caller.exchange, on_reply));
 }

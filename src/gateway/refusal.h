@@ -18,6 +18,7 @@ inline constexpr Code kUnauthenticated{"unauthenticated", http::Status::kUnautho
 inline constexpr Code kDenied{"denied", http::Status::kForbidden};
 inline constexpr Code kBusy{"busy", http::Status::kConflict};
 inline constexpr Code kConditionFailed{"condition_failed", http::Status::kPreconditionFailed};
+inline constexpr Code kConflict{"conflict", http::Status::kConflict};
 inline constexpr Code kGone{"gone", http::Status::kGone};
 inline constexpr Code kRevoked{"revoked", http::Status::kGone};
 inline constexpr Code kHistoryGone{"history_gone", http::Status::kGone};
@@ -39,6 +40,12 @@ struct Refusal {
 
 [[nodiscard]] inline Refusal unexpected_answer() {
   return {kUnavailable, "the cluster gave an unexpected answer", Outcome::kUnknown};
+}
+
+[[nodiscard]] inline Refusal over_rate() {
+  return {
+      kFull,
+      "the space is over its rate; an operator can raise that with `tidelock set-space --rate`"};
 }
 
 [[nodiscard]] inline Refusal stale_grant() {

@@ -37,13 +37,32 @@ http::Response error_response(const Refusal& refusal, const Json& details = Json
 std::string decimal(std::uint64_t number) { return std::to_string(number); }
 std::string decimal(auto ordinal) { return decimal(ordinal.value); }
 
-Json with_value(Json json, const Bytes& value) {
-  if (dump(value) == dump(value, BadUtf8::ignore)) {
-    json["value"] = value;
+void add_bytes(Json& json, const std::string& name, const Bytes& bytes) {
+  if (dump(bytes) == dump(bytes, BadUtf8::ignore)) {
+    json[name] = bytes;
   } else {
-    json["value_base64"] = absl::Base64Escape(value);
+    json[name + "_base64"] = absl::Base64Escape(bytes);
   }
+}
+
+Json with_value(Json json, const Bytes& value) {
+  add_bytes(json, "value", value);
   return json;
+}
+
+Json record_json(const leases::Record& record) {
+  Json json;
+  add_bytes(json, "key", record.key);
+  json["exists"] = record.version != 0;
+  json["revision"] = decimal(record.revision);
+  json["created"] = decimal(record.created);
+  json["version"] = record.version;
+  return with_value(std::move(json), record.value);
+}
+
+std::string progress_event(std::uint64_t revision) {
+  return fmt::format("event: progress\nid: {}\ndata: {}\n\n", revision,
+                     dump({{"revision", decimal(revision)}}));
 }
 
 Json name_json(const NameInfo& lease) {
@@ -151,6 +170,16 @@ struct Responder {
         {kHistoryGone, "the cluster lacks the changes after that revision; watch anew, then list"},
         {{"earliest", decimal(gone.earliest)}, {"newest", decimal(gone.newest)}});
   }
+  http::Response operator()(const leases::Committed& done) const {
+    return json_response({{"revision", decimal(done.revision)}, {"deleted", done.deleted}});
+  }
+  http::Response operator()(const leases::GuardFailed& failed) const {
+    return error_response({kConflict, "a record is not as the request expects; read it again"},
+                          {{"guard", failed.guard}});
+  }
+  http::Response operator()(const leases::CommitDeferred&) const {
+    return error_response(over_rate());
+  }
   http::Response operator()(const auto&) const { return error_response(unexpected_answer()); }
 };
 
@@ -175,6 +204,17 @@ Refusal refusal_for(const leases::Failed& failed) {
     default:
       return {kUnavailable, failed.message, Outcome::kUnknown};
   }
+}
+
+Refusal refusal_for(leases::KeyRefused refused) {
+  if (refused.reason == leases::KeyRefused::Reason::kReused) {
+    return {kKeyReused,
+            "this Idempotency-Key was used for another request; make a new one for each"};
+  }
+  return {kKeyTooOld,
+          "the cluster no longer has the results for keys of this time, so it cannot tell whether "
+          "this request was executed; it will not be executed now",
+          Outcome::kUnknown};
 }
 
 http::Response response_for(const Refusal& refusal) { return error_response(refusal); }
@@ -205,11 +245,39 @@ http::Response response_for(const leases::Result& result, std::span<const leases
   return std::visit(Responder{won, waited}, result);
 }
 
-std::string events_for(const Changes& changes) {
-  if (changes.changes.empty()) {
-    return fmt::format("event: progress\nid: {}\ndata: {}\n\n", changes.through,
-                       dump({{"revision", decimal(changes.through)}}));
+http::Response response_for(const leases::Record& record) {
+  return json_response(record_json(record));
+}
+
+http::Response response_for(const client::RecordList& list) {
+  Json records = Json::array();
+  for (const leases::Record& record : list.records) records.push_back(record_json(record));
+  Json json{{"revision", decimal(list.at)}, {"more", list.more}};
+  json["records"] = std::move(records);
+  return json_response(json);
+}
+
+http::Response start_of_events(std::string events) {
+  return {http::Status::kOk, std::move(events), "text/event-stream", {{"X-Accel-Buffering", "no"}}};
+}
+
+// A stream can break after any event, and is resumed after a revision. So a commit is one event.
+std::string events_for(const client::RecordList& changes) {
+  if (changes.records.empty()) return progress_event(changes.at.value);
+  std::string events;
+  for (auto next = changes.records.begin(); next != changes.records.end();) {
+    const leases::RecordRevision revision = next->revision;
+    Json json{{"revision", decimal(revision)}};
+    for (; next != changes.records.end() && next->revision == revision; ++next) {
+      json["changes"].push_back(record_json(*next));
+    }
+    events += fmt::format("event: commit\nid: {}\ndata: {}\n\n", revision.value, dump(json));
   }
+  return events;
+}
+
+std::string events_for(const Changes& changes) {
+  if (changes.changes.empty()) return progress_event(changes.through);
   std::string events;
   for (const Change& change : changes.changes) {
     Json json{{"revision", decimal(change.revision)},

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "client/record_calls.h"
 #include "gateway/refusal.h"
 #include "leases/operations.h"
 #include "tidelock/watch.h"
@@ -12,8 +13,11 @@
 namespace tidelock::gateway {
 
 [[nodiscard]] Refusal refusal_for(const leases::Failed& failed);
+[[nodiscard]] Refusal refusal_for(leases::KeyRefused refused);
 [[nodiscard]] http::Response response_for(const Refusal& refusal);
 [[nodiscard]] http::Response response_for(const Gang& gang);
+[[nodiscard]] http::Response response_for(const leases::Record& record);
+[[nodiscard]] http::Response response_for(const client::RecordList& list);
 [[nodiscard]] http::Response waiters_response(const leases::Inspected& inspected);
 
 // `won` has the handles that the result grants. The write was first sent no sooner than `waited`
@@ -22,8 +26,10 @@ namespace tidelock::gateway {
                                           std::span<const leases::Handle> won = {},
                                           Duration waited = {});
 
+[[nodiscard]] http::Response start_of_events(std::string events);
 // Server-sent events: one for each change or, if there is none, one for the watch's progress.
 [[nodiscard]] std::string events_for(const Changes& changes);
+[[nodiscard]] std::string events_for(const client::RecordList& changes);  // One for each commit.
 [[nodiscard]] std::string events_for(const Page& holders);  // One for each name, or else a comment.
 [[nodiscard]] std::string loaded_event(leases::Revision revision, leases::Revision exact_from);
 [[nodiscard]] std::string error_event(const http::Response& error);

@@ -17,17 +17,6 @@ namespace {
 constexpr Duration kConfirmInterval = 10s;
 constexpr Duration kQuarantinePollGap = 1s;
 
-Refusal refusal_for(leases::KeyRefused refused) {
-  if (refused.reason == leases::KeyRefused::Reason::kReused) {
-    return {kKeyReused,
-            "this Idempotency-Key was used for another request; make a new one for each"};
-  }
-  return {kKeyTooOld,
-          "the cluster no longer has the results for keys of this time, so it cannot tell whether "
-          "this request was executed; it will not be executed now",
-          Outcome::kUnknown};
-}
-
 // One write or, for an acquire that waits, the writes that join the line, poll and leave it. Only
 // one of those is out at a time. Nothing is sent after the answer, so no lease is ever renewed but
 // at its holder's request.
@@ -90,8 +79,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     }
     // The place has ended and the wait has not. See leases::Relay.
     if (reply.failed_as(leases::Failed::Reason::kGone)) return ask(reply.ended);
-    if (const auto* failed = reply.as<leases::Failed>())
-      return refuse(gateway::refusal_for(*failed));
+    if (const auto* failed = reply.as<leases::Failed>()) return refuse(refusal_for(*failed));
     const auto* recorded = reply.as<leases::Recorded>();
     const auto result = recorded ? wire::decode<leases::Result>(recorded->result) : std::nullopt;
     if (!result) return refuse(unexpected_answer());
@@ -131,7 +119,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
           response_for(Refusal{kBusy, "the wait ended before the name was free", outcome}));
     }
     if (const auto* failed = std::get_if<leases::Failed>(&result); failed && may_have_revoked_) {
-      return refuse(gateway::refusal_for(*failed));
+      return refuse(refusal_for(*failed));
     }
     if (is_grant(result) && !won.empty() && is_stale(client, won.front().token)) {
       return refuse_stale(won);
@@ -161,7 +149,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
                  later([this, quarantine](Instant now) {
                    if (caller_.must_stop_waiting()) return;
                    if (now < arrived_at_ + wait()) return send(operation_, now);
-                   refuse(gateway::refusal_for(quarantine));
+                   refuse(refusal_for(quarantine));
                  }));
   }
 

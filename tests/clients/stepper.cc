@@ -14,6 +14,7 @@ std::string code_of(const Failure& failure) {
   if (failure.code == Failure::Code::kBusy) return "busy";
   if (failure.code == Failure::Code::kUnknown) return "unknown";
   if (failure.code == Failure::Code::kNotExecuted) return "not_executed";
+  if (failure.code == Failure::Code::kConflict) return "conflict";
   return failure.code == Failure::Code::kGone ? "gone" : "other";
 }
 
@@ -32,6 +33,13 @@ class Stepper {
       const Handle handle = Handle::parse(words[0]).value_or(Handle{});
       return keep(call == "adopt" ? client_.adopt(handle).wait()
                                   : client_.redeem(handle, {.ttl = terms.ttl}).wait());
+    }
+    if (call == "put") {
+      const std::string value(std::stoul(words[2]), 'v');
+      return tell(client_.space(words[0]).put(words[1], value, {.if_revision = 0}).wait());
+    }
+    if (call == "delete") {
+      return tell(client_.space(words[0]).erase(words[1], {std::stoull(words[2])}).wait());
     }
     Lease& lease = leases_.back();
     if (call == "hand-off") return tell(lease.hand_off().wait());

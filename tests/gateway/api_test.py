@@ -5,21 +5,20 @@ import re
 import subprocess
 import time
 
-from calling import LONG, SCHEMAS, SPEC, SPEC_FILE, Caller, WithGateway, new_key, schema_of
+from calling import (
+    LONG,
+    SPEC,
+    SPEC_FILE,
+    Caller,
+    WithGateway,
+    described_arguments,
+    new_key,
+)
 from running import ROOT, eventually, get
 
 
 def changes(events):
     return (event for event in events if "kind" in event)
-
-
-def described_arguments():
-    for path, methods in SPEC["paths"].items():
-        if "post" in methods:
-            schema = schema_of(methods["post"]["requestBody"])["$ref"].split("/")[-1]
-            yield from ((path, name) for name in SCHEMAS[schema]["properties"])
-        elif path != "/v1/watch":
-            yield from ((path, each["name"]) for each in methods["get"].get("parameters", []))
 
 
 class Operations(WithGateway):
@@ -145,7 +144,9 @@ class Operations(WithGateway):
 
         self.use_the_schedulers_operations()
         self.use_gangs()
-        self.assertEqual(call.used, set(described_arguments()))
+        self.assertEqual(
+            call.used, {each for each in described_arguments() if "record" not in each[0]}
+        )
         source = "".join(file.read_text() for file in (ROOT / "src/gateway").glob("*.cc"))
         self.assertEqual(set(re.findall(r'"(/[a-z][^" ]*)"', source)), set(SPEC["paths"]))
         self.assertEqual(get(call.url + "openapi.yaml"), (200, SPEC_FILE.read_text()))

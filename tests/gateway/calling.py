@@ -31,6 +31,7 @@ EVENT_SCHEMAS = {
     "error": "Failure",
     "holders": "NameInfo",
     "loaded": "Progress",
+    "commit": "RecordChanges",
 }
 
 
@@ -44,6 +45,15 @@ def conform(value, schema):
 
 def schema_of(part):
     return part["content"]["application/json"]["schema"]
+
+
+def described_arguments():
+    for path, methods in SPEC["paths"].items():
+        if "post" in methods:
+            schema = schema_of(methods["post"]["requestBody"])["$ref"].split("/")[-1]
+            yield from ((path, name) for name in SCHEMAS[schema]["properties"])
+        elif not path.startswith("/v1/watch"):
+            yield from ((path, each["name"]) for each in methods["get"].get("parameters", []))
 
 
 def new_key():
@@ -79,7 +89,7 @@ class Caller:
         self.address = parts.hostname, parts.port
         self.used = set()  # Each path and argument of the calls that have succeeded.
 
-    def send(self, operation, key=None, headers=None, **arguments):
+    def send(self, operation, key=None, /, headers=None, **arguments):
         connection = http.client.HTTPConnection(*self.address, timeout=60)
         headers = {"Authorization": f"Bearer {self.bearer}"} | (headers or {})
         headers |= {"Idempotency-Key": key} if key else {}
@@ -90,7 +100,7 @@ class Caller:
             connection.request("GET", f"{path}?{urllib.parse.urlencode(arguments)}", None, headers)
         return connection
 
-    def __call__(self, operation, key=None, **arguments):
+    def __call__(self, operation, key=None, /, **arguments):
         connection = self.send(operation, key, **arguments)
         answer = Answer(connection.getresponse())
         connection.close()
@@ -102,13 +112,13 @@ class Caller:
             self.used |= {(f"/v1/{operation}", name) for name in arguments}
         return answer
 
-    def must(self, operation, key=None, **arguments):
+    def must(self, operation, key=None, /, **arguments):
         answer = self(operation, key, **arguments)
         assert answer.status == 200, answer
         return answer
 
-    def events(self, headers=None, **arguments):
-        with self.send("watch", headers=headers, **arguments).getresponse() as response:
+    def events(self, headers=None, operation="watch", **arguments):
+        with self.send(operation, headers=headers, **arguments).getresponse() as response:
             assert response.getheader("Content-Type") == "text/event-stream", response.read()
             fields = {}
             for line in response:

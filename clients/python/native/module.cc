@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "box.h"
+#include "records.h"
 #include "shared_words.h"
 #include "values.h"
 
@@ -102,6 +103,8 @@ std::array call_methods{Call::def<wait>("wait", METH_O),
                         Call::def<from_result<gang_in>>("gang", METH_NOARGS),
                         Call::def<from_result<page>>("page", METH_NOARGS),
                         Call::def<from_result<changes>>("changes", METH_NOARGS),
+                        Call::def<from_result<committed_in>>("committed", METH_NOARGS),
+                        Call::def<from_result<records_in>>("records", METH_NOARGS),
                         Call::def<take_mirror>("take_mirror", METH_NOARGS),
                         Call::def<take_lease>("take_lease", METH_O),
                         Call::def<take_ticket>("take_ticket", METH_NOARGS),
@@ -415,6 +418,9 @@ std::array client_methods{
     Client::def<list<tidelock_list>>("list"),
     Client::def<list<tidelock_scan>>("scan"),
     Client::def<watch>("watch"),
+    Client::def<commit_records>("commit_records"),
+    Client::def<list_records>("list_records"),
+    Client::def<watch_records>("watch_records"),
     Client::def<with_text<tidelock_client, tidelock_start_mirror>>("start_mirror", METH_O),
     Client::def<Client::calling<tidelock_next_warning>>("next_warning", METH_NOARGS),
     Client::def<Client::calling<tidelock_close>>("close", METH_NOARGS),

@@ -9,11 +9,13 @@ from collections.abc import Callable, Iterable
 from typing import Self, TypeVar
 
 from . import _native, _results, _waiting, errors
+from ._blocking_space import Space
 from ._config import Config
 from ._holding import Holding, Standing
 from ._mirror import MirrorBase
 from ._native import Call, now
-from ._session import NEWEST, WAIT_IS_OVER, Bookmark, Lookout, Session, gang
+from ._session import NEWEST, Bookmark, Lookout, Session, gang
+from ._session import finish as _finish
 from ._values import (
     Change,
     Condition,
@@ -29,18 +31,6 @@ from ._values import (
 )
 
 T = TypeVar("T")
-
-
-def _finish(call: Call, read: Callable[[Call], T], wait: float = math.inf) -> T:
-    """If the caller is interrupted, a waiter leaves the line, and what it won is given back."""
-    try:
-        if not _waiting.wait(call, wait):
-            raise errors.BusyError(WAIT_IS_OVER)
-        if call.status():
-            raise _results.error(call)
-        return read(call)
-    finally:
-        call.free()
 
 
 class Lease(Holding):
@@ -312,6 +302,9 @@ class Client:
     def mirror(self, prefix: str = "") -> Mirror:
         call = self._start(self._native.start_mirror, prefix)
         return Mirror(self._session, _finish(call, Call.take_mirror))
+
+    def space(self, name: str) -> Space:
+        return Space(self._session, name)
 
     def revoke(
         self, name: str, token: int | None = None, *, if_held: Condition | None = None

@@ -35,6 +35,7 @@ _ERRORS: dict[int, type[Exception]] = {  # By tidelock_status.
     12: errors.TooLateError,
     14: errors.StaleGrantError,
     15: errors.ConditionFailedError,
+    16: errors.ConflictError,
 }
 _KINDS = tuple(ChangeKind)
 

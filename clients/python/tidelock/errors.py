@@ -31,6 +31,10 @@ class ConditionFailedError(Error):
     """The lease that `if_held` names has ended."""
 
 
+class ConflictError(Error):
+    """A record is not as `if_revision` or a guard says."""
+
+
 class FullError(Error):
     """One of the service's tables, or a quota, is at its limit."""
 

@@ -2,7 +2,8 @@
 
 A call is a line of words: "wait NAME", "preempt NAME TOKEN", "adopt HANDLE" or
 "redeem TICKET"; or, for the lease that the caller got last, "hand-off", "transfer", "gang NAME..."
-or "free-gang NAME...". Its answer is a failure's code, or "ok" and any handle or ticket. The
+or "free-gang NAME..."; or "put SPACE KEY SIZE" of an absent key, or "delete SPACE KEY REVISION".
+Its answer is a failure's code, or "ok" and the ticket, or else the handle of that lease. The
 programs named stepper read such lines, or "cancel", and print one answer for each call. Their
 last two arguments are their Timeouts.
 """
@@ -146,6 +147,10 @@ class Python(Caller):
                 self._lease = await client.redeem(tidelock.Handle.parse(words[0]), ttl=TTL)
             case "transfer":
                 return (await self._lease.transfer()).text()
+            case "put":
+                await client.space(words[0]).put(words[1], "v" * int(words[2]), if_revision=0)
+            case "delete":
+                await client.space(words[0]).delete(words[1], if_revision=int(words[2]))
             case "hand-off":
                 await self._lease.hand_off()
             case _:
@@ -185,7 +190,10 @@ class Command(Caller):
             "redeem": ["redeem", *rest, ttl],
             "gang": ["acquire-gang", self._handle, *rest, wait],
             "free-gang": ["acquire-gang", self._handle, *rest],
+            "delete": ["delete-record", *rest[:2], "--if-revision", *rest[2:]],
         }.get(call, [call, self._handle])
+        if call == "put":
+            arguments = ["put-record", *rest[:2], "v" * int(rest[2]), "--if-revision=0"]
         self._process = process = self.spawn(
             PROGRAM, *arguments, "--json", f"--timeout={self.timeouts.resolve_for}s"
         )
@@ -251,6 +259,12 @@ class Http(Caller):
                 self._ask("adopt", handle=handle)
             case ("redeem", ticket):
                 self._ask("redeem", ticket=ticket, ttl_ms=TTL * 1000)
+            case ("put", space, key, size):
+                self._ask(
+                    "put-record", space=space, key=key, value="v" * int(size), if_revision="0"
+                )
+            case ("delete", space, key, revision):
+                self._ask("delete-record", space=space, key=key, if_revision=revision)
             case (call,):
                 self._ask(call, handle=self._handle)
             case (call, *names):
@@ -277,7 +291,9 @@ KINDS = {
     "go": Kind(lambda *given: Stepper(*given).start(PROGRAM.with_name("go_stepper"))),
     # What a request with an idempotency key has won is kept for its retry.
     "gateway": Kind(Http, frozenset({"gives-back"})),
-    "java": Kind(lambda *given: Stepper(*given).start_java(), frozenset({"gives-back", "gangs"})),
+    "java": Kind(
+        lambda *given: Stepper(*given).start_java(), frozenset({"gives-back", "gangs", "records"})
+    ),
     # A command that has exited can send nothing more, and its retry is another process.
     "command": Kind(Command, frozenset({"gives-back", "memory"})),
 }

@@ -19,7 +19,7 @@ class Link:
         self._frontend = frontend
         self._front, self._stop, self._stopped = self._bound(), *socket.socketpair()
         self._has_run: Callable[[], bool] | None = None
-        self.is_cut = False
+        self.is_cut, self.bytes_sent = False, 0
         self.address = f"127.0.0.1:{self._front.getsockname()[1]}"
         self._thread = threading.Thread(target=self._carry, daemon=True)
         self._thread.start()
@@ -51,7 +51,7 @@ class Link:
         ):
             for request, client in self._drain(self._front):
                 if not self.is_cut:
-                    backs[client].sendto(request, self._frontend)
+                    self.bytes_sent += backs[client].sendto(request, self._frontend)
             answers = [
                 (answer, client)
                 for client, back in backs.items()

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import os
 import re
+import subprocess
 import sys
 import tempfile
 import threading
@@ -13,9 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from callers import KINDS, TTL, Caller, Timeouts
+from callers import KINDS, PROGRAM, TTL, Caller, Timeouts
 from link import Link
-from scenes import ADOPTED_TTL, PATIENCE, SCENES, Scene, eventually
+from scenes import ADOPTED_TTL, PATIENCE, SCENES, SPACE, Scene, eventually
 from tidelock import Client, Config, Handle
 
 AT_ONCE = 32  # Nearly all of a situation's time is spent waiting.
@@ -43,6 +44,7 @@ class Play:
 
     def __init__(self, situation: Situation, scene: Scene, caller: Caller, link: Link) -> None:
         self.situation, self.scene, self.caller, self.link = situation, scene, caller, link
+        self.codes: list[str] = []
 
     def warm_up(self) -> Handle:
         """The caller connects and gets a lease of its own, before any lease's time matters."""
@@ -73,13 +75,16 @@ class Play:
         if situation.fault != "cancel":
             self.finish()
         self.judge_rival()
+        scene.check_end(situation.step, self.codes)
 
     def begin(self, words: list[str]) -> None:
         self.words = words
         self.caller.begin(*words)
 
     def answer(self) -> list[str]:
-        return self.caller.answers.get(timeout=PATIENCE + ADOPTED_TTL).split()
+        answer = self.caller.answers.get(timeout=PATIENCE + ADOPTED_TTL).split()
+        self.codes.append(answer[0])
+        return answer
 
     def definite(self, answer: list[str]) -> list[str]:
         for _ in range(5):
@@ -127,6 +132,8 @@ class Play:
             # A cancelled call learns what it has won at its next retransmission.
             pause = TIMEOUT if self.situation.fault == "cancel" else 0.2
             assert not got_in.wait(pause), "the rival got in"
+        elif self.situation.rival == "-" and self.situation.fault == "cancel":
+            time.sleep(TIMEOUT)  # For whatever the cancelled call may still send.
 
 
 def play(situation: Situation, kind: str, holder: Client, rival: Client) -> bool:
@@ -139,7 +146,7 @@ def play(situation: Situation, kind: str, holder: Client, rival: Client) -> bool
                 f'client_key = "{CLUSTER.key_file}"\nreplicas = {CLUSTER.replicas}\n'
                 f'proxies = [{{ client_address = "{link.address}" }}]\n'
             )
-            scene = SCENES[situation.call](holder, rival)
+            scene = SCENES[situation.call](holder, rival, link)
             timeouts = TIMEOUTS.get(situation.fault, Timeouts(60, 60))
             with STARTING:
                 one = Play(situation, scene, KINDS[kind].make(config, timeouts, stack), link)
@@ -165,6 +172,7 @@ def main(pattern: str = "") -> bool:
         if KINDS[kind].lacks.isdisjoint({situation.fault, situation.needs})
         and re.search(pattern, title(situation, kind))
     ]
+    subprocess.run([PROGRAM, "add-space", SPACE, "--timeout=60s"], check=True, capture_output=True)
     with Client(CLUSTER) as holder, Client(CLUSTER) as rival, ThreadPoolExecutor(AT_ONCE) as pool:
         passed = sum(pool.map(lambda case: play(*case, holder, rival), cases))
     print(f"{passed} of {len(cases)} situations held")

@@ -7,12 +7,14 @@ import time
 from collections.abc import Callable
 
 from callers import TTL
+from link import Link
 from tidelock import Client, Handle, errors
 
 # An adoption takes this long, and its ticket must outlast an outage with room to spare.
 ADOPTED_TTL = 15
 # No lease of TTL and no preemptor's silent place ends by itself in this time.
 PATIENCE = 28
+SPACE = "situations"
 
 
 def eventually(what: str, holds: Callable[[], object]) -> None:
@@ -26,8 +28,8 @@ class Scene:
     needs_own_lease = False  # The caller first acquires `name`.
     queues = False  # The holder releases once the caller is queued.
 
-    def __init__(self, holder: Client, rival: Client) -> None:
-        self.client, self._rival = holder, rival
+    def __init__(self, holder: Client, rival: Client, link: Link) -> None:
+        self.client, self._rival, self.link = holder, rival, link
         self.name = self.contested = secrets.token_hex(8)
         self.rival_got_in = threading.Event()
 
@@ -50,6 +52,9 @@ class Scene:
 
     def check(self, won: Handle) -> None:
         self.client.renew(won)
+
+    def check_end(self, step: str, answers: list[str]) -> None:
+        """It is given the codes of all the call's answers."""
 
     def newest_place(self) -> int:
         places = self.client.waiters(self.contested).waiters
@@ -172,6 +177,48 @@ class Gang(FreeGang):
         return not self.has_run("queued")
 
 
+class Put(Scene):
+    size = 10
+
+    def set_up(self, own: Handle) -> list[str]:
+        self.space, self._sent_before = self.client.space(SPACE), self.link.bytes_sent
+        return ["put", SPACE, self.name, str(self.size)]
+
+    def has_run(self, step: str) -> bool:
+        if step == "staged":  # No read shows parts.
+            return self.link.bytes_sent - self._sent_before >= self.size
+        return self.space.get(self.name) is not None
+
+    def bring_rival(self) -> None:
+        pass
+
+    def check(self, won: Handle) -> None:
+        pass
+
+    def check_end(self, step: str, answers: list[str]) -> None:
+        if record := self.space.get(self.name):
+            assert (record.version, record.value) == (1, b"v" * self.size), "it is not whole"
+            assert {"ok", "unknown"} & set(answers), "it was written, though no answer allows that"
+        else:
+            assert step == "staged" and not {"ok", "conflict"} & set(answers), "it is absent"
+
+
+class LargePut(Put):
+    size = 9000
+
+
+class Delete(Put):
+    def set_up(self, own: Handle) -> list[str]:
+        super().set_up(own)
+        return ["delete", SPACE, self.name, str(self.space.put(self.name, "v").revision)]
+
+    def has_run(self, step: str) -> bool:
+        return not super().has_run(step)
+
+    def check_end(self, step: str, answers: list[str]) -> None:
+        assert {"ok", "unknown"} & set(answers), "it was deleted, though no answer allows that"
+
+
 SCENES: dict[str, type[Scene]] = {
     "wait": Wait,
     "preempt": Preempt,
@@ -182,4 +229,7 @@ SCENES: dict[str, type[Scene]] = {
     "redeem": Redeem,
     "gang": Gang,
     "free-gang": FreeGang,
+    "put": Put,
+    "large-put": LargePut,
+    "delete": Delete,
 }

@@ -38,6 +38,12 @@ func (s *stepper) call(ctx context.Context, call string, words []string) (won st
 		return ticket.Text(), err
 	case "hand-off":
 		err = s.lease.HandOff(ctx)
+	case "put":
+		size, _ := strconv.Atoi(words[2])
+		_, err = s.client.Space(words[0]).CompareAndPut(ctx, words[1], 0, strings.Repeat("v", size))
+	case "delete":
+		revision, _ := strconv.ParseUint(words[2], 10, 64)
+		_, err = s.client.Space(words[0]).CompareAndDelete(ctx, words[1], tidelock.Token(revision))
 	case "gang":
 		_, err = s.lease.AcquireGang(ctx, words)
 	case "free-gang":

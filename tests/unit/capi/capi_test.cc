@@ -7,6 +7,7 @@
 #include <csignal>
 #include <numeric>
 
+#include "api/administrator.h"
 #include "tidelock/tidelock.h"
 #include "unit/api/loopback_service.h"
 
@@ -93,6 +94,93 @@ TEST_F(CApi, ALeaseKeepsOthersOutUntilItIsReleased) {
   EXPECT_FALSE(tidelock_lease_safe(lease.get()));
   EXPECT_EQ(release->status, TIDELOCK_OK);
   EXPECT_EQ(acquire(other, "a")->status, TIDELOCK_OK);
+}
+
+struct CRecords : CApi {
+  CRecords() {
+    const config::Config config = config::load(service.config_file);
+    api::Administrator administrator(config, seal::read_principal_key(config.client_key), 60s);
+    EXPECT_TRUE(administrator.change_space({"s", leases::RecordWrite::Add{}}).wait());
+  }
+  CCall put(std::string_view key, std::string_view value,
+            const std::uint64_t* if_revision = nullptr,
+            const tidelock_condition* if_held = nullptr) const {
+    return CCall(tidelock_put_record(client.get(), "s", key.data(), key.size(), value.data(),
+                                     value.size(), if_revision, if_held));
+  }
+  static std::string keys_in(const CCall& call) {
+    EXPECT_EQ(call->status, TIDELOCK_OK) << call->message;
+    std::string keys;
+    for (const tidelock_record& record : std::span(call->records, call->records_size))
+      keys += record.key;
+    return keys;
+  }
+
+  static constexpr tidelock_keys kAll{TIDELOCK_KEYS_PREFIX};
+};
+
+TEST_F(CRecords, AWriteTakesEffectOnlyUnderItsConditions) {
+  const std::string key("a\0b", 3);
+  const std::string value(1 << 16, '\0');
+  const std::uint64_t absent = 0;
+  const std::uint64_t first = put(key, value, &absent)->revision;
+  const tidelock_condition deposed{"leader", 1};
+  EXPECT_EQ(put(key, {}, &absent)->status, TIDELOCK_CONFLICT);
+  EXPECT_EQ(put(key, {}, &first, &deposed)->status, TIDELOCK_CONDITION_FAILED);
+
+  const CCall read(tidelock_get_record(other.get(), "s", key.data(), key.size()));
+  ASSERT_EQ(read->records_size, 1);
+  const tidelock_record& record = read->records[0];
+  EXPECT_EQ(std::string(record.key, record.key_size), key);
+  EXPECT_EQ(std::string(record.value, record.value_size), value);
+  EXPECT_EQ(std::tuple(record.revision, record.created, record.version),
+            std::tuple(first, first, 1));
+
+  const auto erase = [&](const std::uint64_t* if_revision, const tidelock_condition* if_held) {
+    return CCall(
+        tidelock_delete_record(client.get(), "s", key.data(), key.size(), if_revision, if_held));
+  };
+  EXPECT_EQ(erase(&absent, nullptr)->status, TIDELOCK_CONFLICT);
+  EXPECT_EQ(erase(nullptr, &deposed)->status, TIDELOCK_CONDITION_FAILED);
+  EXPECT_EQ(erase(&first, nullptr)->deleted, 1);
+  EXPECT_EQ(keys_in(CCall(tidelock_get_record(other.get(), "s", key.data(), key.size()))), "");
+  EXPECT_EQ(put({}, {})->status, TIDELOCK_INVALID);
+}
+
+TEST_F(CRecords, AWatchAfterAListSeesEachCommitWhole) {
+  const std::uint64_t first = put("a", "")->revision;
+  const std::uint64_t listed =
+      CCall(tidelock_list_records(other.get(), "s", kAll, 0, TIDELOCK_NEWEST))->revision;
+  const CCall next(tidelock_watch_records(other.get(), "s", kAll, listed, TIDELOCK_FOREVER, 1));
+
+  const tidelock_guard guard{kAll, 1, first};
+  const std::array<tidelock_put, 2> puts{{{"b", 1}, {"c", 1}}};
+  const tidelock_keys range{TIDELOCK_KEYS_RANGE, "a", 1, "b", 1};
+  const tidelock_commit commit{&guard, 1, puts.data(), puts.size(), &range, 1};
+  const std::uint64_t second = CCall(tidelock_commit_records(client.get(), "s", &commit))->revision;
+  EXPECT_EQ(CCall(tidelock_commit_records(client.get(), "s", &commit))->status, TIDELOCK_CONFLICT);
+
+  ASSERT_EQ(keys_in(next), "bca");
+  EXPECT_EQ(next->records[2].version, 0);
+  EXPECT_EQ(next->revision, second);
+  EXPECT_EQ(CCall(tidelock_watch_records(other.get(), "s", kAll, TIDELOCK_NEWEST, 0, 0))->revision,
+            second);
+  EXPECT_EQ(keys_in(CCall(tidelock_list_records(other.get(), "s", kAll, 0, first))), "a");
+  EXPECT_TRUE(CCall(tidelock_list_records(other.get(), "s", kAll, 1, 0))->more);
+}
+
+TEST_F(CRecords, AWatchEndsWhenItIsFreedOrItsClientCloses) {
+  const auto watch = [&](std::int64_t interval_ms) {
+    return CCall(tidelock_watch_records(other.get(), "s", kAll, TIDELOCK_NEWEST, TIDELOCK_FOREVER,
+                                        interval_ms));
+  };
+  tidelock_notify(watch(1).get(), queue.get(), 1);
+  EXPECT_TRUE(is_readable(queue, 60'000));
+
+  const CCall asleep = watch(TIDELOCK_FOREVER);
+  EXPECT_EQ(CCall(tidelock_get_record(other.get(), "s", "a", 1))->status, TIDELOCK_OK);
+  EXPECT_EQ(CCall(tidelock_close(other.get()))->status, TIDELOCK_OK);
+  EXPECT_TRUE(asleep.ended());
 }
 
 TEST_F(CApi, AFreedLeaseIsNeitherReleasedNorRenewed) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 )
 
@@ -74,11 +73,11 @@ func split(encoded string, room int) (parts []string, finish finishCommit) {
 }
 
 func (s Space) stage(ctx context.Context, upload opaque, parts []string) error {
-	err := allAtOnce(len(parts), func(index int) error {
-		part := recordWrite{s.name, stagePart{upload, uint8(index), parts[index]}}
-		_, err := expect[partStaged](s.client.session.write(ctx, part))
-		return err
-	})
+	tasks := make([]*task, len(parts))
+	for index, part := range parts {
+		tasks[index] = newWrite(recordWrite{s.name, stagePart{upload, uint8(index), part}})
+	}
+	_, err := runAll[partStaged](ctx, s.client.session, tasks)
 	if errors.Is(err, ErrUnknown) { // Whatever became of the part, nothing finishes the commit.
 		return s.client.session.silence(ctx, ErrNotExecuted)
 	}
@@ -88,24 +87,4 @@ func (s Space) stage(ctx context.Context, upload opaque, parts []string) error {
 // pause is false if ctx has ended, or the client has closed.
 func (s Space) pause(ctx context.Context, length time.Duration) bool {
 	return nap(length, ctx.Done(), s.client.open.Done()) && ctx.Err() == nil
-}
-
-// allAtOnce makes count calls, and gives the first one's error of those that fail.
-func allAtOnce(count int, call func(index int) error) error {
-	failures := make([]error, count)
-	var calls sync.WaitGroup
-	calls.Add(count)
-	for index := range failures {
-		go func(index int) {
-			defer calls.Done()
-			failures[index] = call(index)
-		}(index)
-	}
-	calls.Wait()
-	for _, err := range failures {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

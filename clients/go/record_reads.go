@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 )
 
@@ -117,33 +116,26 @@ func (s Space) readPage(ctx context.Context, keys Keys, query slicedQuery) (page
 	if err = keys.check(); err != nil {
 		return page, err
 	}
-	if page.recordSlice, err = s.readSlice(ctx, query); err != nil {
-		return page, err
+	page.recordSlice, err = expect[recordSlice](s.client.session.read(ctx, recordRead{s.name, query}))
+	var others []*task
+	for offset := uint32(sliceBytes); offset < page.Size; offset += sliceBytes {
+		others = append(others, newRead(recordRead{s.name, query.slice(page.At, offset)}))
 	}
-	slices := make([]string, most(int(page.Size)-1, 0)/sliceBytes+1)
-	slices[0] = page.Bytes
-	err = allAtOnce(len(slices)-1, func(index int) error {
-		slice, err := s.readSlice(ctx, query.slice(page.At, uint32(index+1)*sliceBytes))
-		slices[index+1] = slice.Bytes
-		return err
-	})
-	whole := 0
-	for whole < len(slices)-1 && len(slices[whole]) == sliceBytes {
-		whole++
+	var slices []recordSlice
+	if err == nil {
+		slices, err = runAll[recordSlice](ctx, s.client.session, others)
 	}
-	joined := strings.Join(slices[:whole+1], "")
+	if errors.Is(err, ErrHistoryGone) {
+		err = &Error{Code: ErrHistoryGone,
+			Message: "that history is gone; list the records again, and watch after that list's revision"}
+	}
+	joined := append(make([]byte, 0, page.Size+sliceBytes), page.Bytes...)
+	for i := 0; i < len(slices) && len(joined) == (i+1)*sliceBytes; i++ {
+		joined = append(joined, slices[i].Bytes...)
+	}
 	page.More = page.More || len(joined) < int(page.Size)
-	page.records = recordsIn(joined[:least(len(joined), int(page.Size))])
+	page.records = recordsIn(string(joined[:least(len(joined), int(page.Size))]))
 	return page, err
-}
-
-func (s Space) readSlice(ctx context.Context, query recordQuery) (recordSlice, error) {
-	answer, err := s.client.session.read(ctx, recordRead{s.name, query})
-	if gone, isGone := answer.(historyGone); isGone {
-		err = &Error{Code: ErrHistoryGone, Message: fmt.Sprintf("that history is gone: the space has revisions %d "+
-			"to %d; list the records again, and watch after that list's revision", gone.Earliest, gone.Newest)}
-	}
-	return expect[recordSlice](answer, err)
 }
 
 // recordsIn leaves out a last record that is not whole.

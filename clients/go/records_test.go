@@ -10,6 +10,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -26,6 +27,26 @@ func newSpace(t *testing.T, c *Client, flags ...string) Space {
 	name := fmt.Sprint("go/", rand.New(rand.NewSource(time.Now().UnixNano())).Uint64())
 	operate(t, append([]string{"add-space", name}, flags...)...)
 	return c.Space(name)
+}
+
+// allAtOnce makes count calls, and gives the first one's error of those that fail.
+func allAtOnce(count int, call func(index int) error) error {
+	failures := make([]error, count)
+	var calls sync.WaitGroup
+	calls.Add(count)
+	for index := range failures {
+		go func(index int) {
+			defer calls.Done()
+			failures[index] = call(index)
+		}(index)
+	}
+	calls.Wait()
+	for _, err := range failures {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func keysOf(records []Record) (keys []string) {

@@ -61,6 +61,37 @@ func (s *session) run(ctx context.Context, t *task) (result, Instant, error) {
 	}
 	t.done = make(chan struct{})
 	s.post(func() { s.submit(t) })
+	return s.awaitReply(ctx, t)
+}
+
+// runAll gives the results of tasks that begin in one event, or the first error. Begun one by one, the
+// first would leave alone, and the others would wait for its answer.
+func runAll[T any](ctx context.Context, s *session, tasks []*task) (results []T, err error) {
+	if len(tasks) == 0 {
+		return nil, nil
+	}
+	if ctx.Err() != nil {
+		return nil, s.silence(ctx, ErrNotExecuted)
+	}
+	for _, t := range tasks {
+		t.done = make(chan struct{})
+	}
+	s.post(func() {
+		for _, t := range tasks {
+			s.submit(t)
+		}
+	})
+	for _, t := range tasks {
+		answer, _, failure := s.awaitReply(ctx, t)
+		wanted, failure := expect[T](answer, failure)
+		if results = append(results, wanted); err == nil {
+			err = failure
+		}
+	}
+	return results, err
+}
+
+func (s *session) awaitReply(ctx context.Context, t *task) (result, Instant, error) {
 	select {
 	case <-t.done:
 	case <-ctx.Done():

@@ -88,7 +88,7 @@ func errorOf(r result) error {
 			"resume after revisions %d to %d; start a new one, and list the names again", r.Earliest, r.Newest)}
 	case guardFailed:
 		return &Error{Code: ErrConflict, Message: fmt.Sprintf(
-			"nothing was done: the records are not as guard %d expects; read them again", r.Guard)}
+			"nothing was done: a record is not as the write expects (guard %d); read it again", r.Guard)}
 	case failed:
 		if code, final := finalCodes[r.Reason]; final {
 			return &Error{Code: code, Message: r.Message}

@@ -40,10 +40,10 @@ std::vector<Record> records_of(client::RecordList& list) {
 
 Failure failure_of(const client::Reply& reply, const Engine& engine) {
   if (const auto* failed = reply.as<leases::GuardFailed>()) {
-    return {
-        Code::kConflict,
-        fmt::format("nothing was done: the records are not as guard {} expects; read them again",
-                    failed->guard)};
+    return {Code::kConflict,
+            fmt::format(
+                "nothing was done: a record is not as the write expects (guard {}); read it again",
+                failed->guard)};
   }
   if (reply.as<leases::CommitDeferred>() != nullptr) {
     return {Code::kFull,
@@ -175,8 +175,8 @@ Pending<SpaceInfo> api::Administrator::change_space(const leases::RecordWrite& c
 Result<std::vector<SpaceInfo>> api::Administrator::spaces(const std::string& prefix) {
   std::vector<SpaceInfo> all;
   for (;;) {
-    const leases::Request read =
-        leases::RecordRead{prefix, leases::RecordRead::Describe{all.empty() ? "" : all.back().name}};
+    const leases::Request read = leases::RecordRead{
+        prefix, leases::RecordRead::Describe{all.empty() ? "" : all.back().name}};
     Result<leases::Spaces> page = plain_call<leases::Spaces>(*engine_, read).wait();
     if (!page) return page.failure();
     for (const leases::SpaceInfo& space : page->spaces) all.push_back(to_public(space));

@@ -99,11 +99,29 @@ type recordPage struct {
 
 type slicedQuery interface {
 	slice(at Token, offset uint32) recordQuery
+	work() int64
 }
 
 func (q listRecords) slice(at Token, offset uint32) recordQuery {
 	q.At, q.Offset = at, offset
 	return q
+}
+
+func (q listRecords) work() int64 {
+	switch {
+	case q.Keys.Prefix == nil:
+		return 2
+	case q.Offset > 0:
+		return 4
+	}
+	return 32
+}
+
+func (q recordChanges) work() int64 {
+	if q.Offset > 0 {
+		return 4
+	}
+	return 8
 }
 
 func (q recordChanges) slice(at Token, offset uint32) recordQuery {

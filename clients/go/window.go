@@ -53,10 +53,7 @@ func workOf(message any) int64 {
 		add, _ := message.Action.(gangAdd)
 		return int64(2 + least(len(add.Names)/3, mostPartNames)/2)
 	case recordRead:
-		if list, ok := message.Query.(listRecords); ok && list.Keys.Prefix == nil {
-			return 2
-		}
-		return 8
+		return message.Query.(slicedQuery).work()
 	case readGang:
 		return 8
 	case acquireAll:

@@ -202,7 +202,8 @@ final class Call {
       return gateway.sendUrgent(request, Duration.ZERO, () -> attempts++, type);
     }
     if (wait.isZero()) {
-      return gateway.send(request, gateway.attemptTimeout, type);
+      return isReversible(path) ? gateway.sendAcquire(request, type)
+                                : gateway.send(request, gateway.attemptTimeout, type);
     }
     Duration inLine = Collections.min(List.of(wait, gateway.attemptTimeout.multipliedBy(2)));
     return gateway.sendWait(request, gateway.attemptTimeout.plus(inLine), type);

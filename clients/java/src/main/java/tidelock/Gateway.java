@@ -102,6 +102,27 @@ final class Gateway {
     return await(begin(request), timeout, type);
   }
 
+  /** As send(). If the caller leaves before the answer, any grant in that is given back. */
+  <T> T sendAcquire(HttpRequest.Builder request, Class<T> type)
+      throws TidelockException, InterruptedException {
+    Transport.Exchange<String> exchange = begin(request);
+    try {
+      return awaitOpen(exchange, attemptTimeout, type);
+    } catch (TidelockException failure) {
+      exchange.close();
+      throw failure;
+    } catch (InterruptedException interrupt) {
+      exchange.closeAfter(retryFor);
+      exchange.answer.thenAccept(answer -> {
+        if (answer.status() == 200) {
+          String handle = JSON.fromJson(answer.body(), Lease.Grant.class).handle();
+          sendUnawaited("release", Map.of("handle", handle));
+        }
+      });
+      throw interrupt;
+    }
+  }
+
   <T> T sendWait(HttpRequest.Builder request, Duration timeout, Class<T> type)
       throws TidelockException, InterruptedException {
     return await(
@@ -151,6 +172,13 @@ final class Gateway {
   private <T> T await(Transport.Exchange<String> exchange, Duration timeout, Class<T> type)
       throws TidelockException, InterruptedException {
     try (exchange) {
+      return awaitOpen(exchange, timeout, type);
+    }
+  }
+
+  private <T> T awaitOpen(Transport.Exchange<String> exchange, Duration timeout, Class<T> type)
+      throws TidelockException, InterruptedException {
+    try {
       // Otherwise each request in a long queue would begin just in time to be cut off.
       exchange.turn.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
       return decode(

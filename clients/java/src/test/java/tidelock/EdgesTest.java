@@ -48,6 +48,25 @@ public final class EdgesTest {
   }
 
   @Test
+  public void aGrantThatIsOnItsWayToAnInterruptedThreadIsGivenBack() throws Exception {
+    try (Wire wire = new Wire(URL)) {
+      Client rival = new Client(URL, KEY);
+      Client slow = new Client(wire.url(), KEY, HttpClient.newBuilder(), FOREVER);
+      wire.answerDelayMs = 3000;
+      Thread caller = new Thread(new FutureTask<>(() -> {
+        slow.acquire("edges/late", LONG).close(); // If the interrupt comes too late.
+        return null;
+      }));
+      caller.start();
+      while (caller.isAlive() && rival.get("edges/late").holderCount() == 0) {
+        Thread.sleep(10);
+      }
+      caller.interrupt();
+      rival.acquire("edges/late", LONG.waiting(Duration.ofSeconds(30))).close();
+    }
+  }
+
+  @Test
   public void anInterruptedThreadStillReleases() throws Exception {
     Client client = new Client(URL, KEY);
     interrupted(client.acquire("edges/released", LONG)::release);

@@ -5,7 +5,9 @@
 
 namespace tidelock::leases {
 
+struct Account;
 struct State;
+class Dispatcher;
 
 [[nodiscard]] inline bool writes_records(const Operation& operation) {
   const LeaseOperation* wrapped = wrapped_in(operation);
@@ -15,6 +17,18 @@ struct State;
 
 // `condition` is that of a Relay which has been unwrapped, or null.
 Result write_records(State& state, const Operation& operation, const Condition* condition);
+
+// Whether it is a write of records that uses no lease, and so needs no meeting of the lanes.
+[[nodiscard]] inline bool needs_only_records(const Request& request) {
+  const auto* write = std::get_if<Write>(&request);
+  const auto* records = write != nullptr ? std::get_if<RecordWrite>(&write->operation) : nullptr;
+  return records != nullptr && !records->manages_space();
+}
+// For such a write that is valid and allowed. False unless it is its client's newest, with room for
+// its result: then it needs a meeting after all.
+[[nodiscard]] bool try_to_write_records(State& state, Dispatcher& dispatcher,
+                                        const Account& account, const nopaxos::Caller& caller,
+                                        const Write& write);
 
 void inherit_records(State& successor, const State& lost);
 

@@ -135,6 +135,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [source-ports](source-ports.md): leaving a dead backend of a UDP load balancer.
 - [gateway](gateway.md): the HTTP gateway's server, keys and pool of clients, with first figures against etcd.
 - [idempotency-keys](idempotency-keys.md): a retry through any gateway gets the first result, with no handle in the log.
+- [records-in-each-interface](records-in-each-interface.md): idempotency keys on staged commits, whole commits in a stream, and what each interface costs.
 - [holders-against-waiters](holders-against-waiters.md): the cases in which P7 or P8 is still broken, and why.
 - [dead-waiters](dead-waiters.md): skipping any number of them at no cost, while live ones keep their places.
 - [bounded-work](bounded-work.md): the costliest legal requests and ticks, before and after.

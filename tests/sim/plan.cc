@@ -41,8 +41,7 @@ nopaxos::FlowSettings draw_flow_settings(Random& random) {
           .demand_period = random.one_of<Duration>({20ms, 100ms}),
           .rate_burst = random.one_of<Duration>({100ms, 1s}),
           .strangers_rate = random.one_of({100U, 1000U}),
-          .ordinary_first_every = random.one_of({2U, 8U}),
-          .lease_time_slowdown = random.one_of({16U, 32U, 1000U})};
+          .ordinary_first_every = random.one_of({2U, 8U})};
 }
 
 nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {

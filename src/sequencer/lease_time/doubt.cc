@@ -1,0 +1,139 @@
+#include "sequencer/lease_time/doubt.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace tidelock::nopaxos {
+namespace {
+
+constexpr Duration kSilence = 1s;  // A waiter, or a holder of the shortest safe TTL, calls as often.
+constexpr int kCrowd = 10;         // Fewer connections may well have died together.
+// Frontends keep their calls while the log is down, so few clients are searching afterwards.
+constexpr Duration kSearchAfterStall = 300ms;
+// Sooner than it is taken off the list, so that an outage takes only 100 ms from a lease.
+constexpr int kMissedHeartbeats = 7;
+
+}  // namespace
+
+void Doubt::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, Instant now) {
+  started_at_ = std::min(started_at_, now);
+  const HeartbeatExtension first = extension_of(heartbeat);
+  const SecondExtension second = second_extension_of(heartbeat);
+  // A frontend that has served for a while shows that only this sequencer was away.
+  if (now - started_at_ <= settings_.frontend_timeout() && heartbeat.in_service &&
+      second.young_for <= SecondExtension::kYouth - kLongestSearch) {
+    search_left_ = std::min(search_left_, settings_.timing().fresh_for);
+    crowd_awaited_ = {};
+  }
+  if (heartbeat.has_clients && heartbeat.in_service && !first.stalled) {
+    if (std::exchange(client_at_, now) == Instant::min()) crowd_awaited_ = {};
+  }
+  Frontend& entry = frontends_[frontend];
+  entry = {.heard_at = now,
+           .served_by = heartbeat.in_service ? served_ : entry.served_by,
+           .in_service = heartbeat.in_service,
+           .late = heartbeat.urgent_late,
+           .loses_renewals = first.loses_calls,
+           .leaving = second.leaving};
+  // A process that has restarted may have fewer threads.
+  const std::optional beyond = FrontendId::of(frontend.node(), first.threads);
+  if (!beyond || first.threads <= frontend.thread()) return;
+  for (auto gone = frontends_.lower_bound(*beyond);
+       gone != frontends_.end() && gone->first.node() == frontend.node();) {
+    gone = frontends_.erase(gone);
+  }
+}
+
+void Doubt::note_new_cluster() {
+  is_new_cluster_ = true;
+  search_left_ = backlog_left_ = crowd_awaited_ = {};
+}
+
+void Doubt::update(const Signs& signs, Instant now) {
+  started_at_ = std::min(started_at_, now);
+  const Duration elapsed = now - std::min(std::exchange(updated_at_, now), now);
+  const bool is_down = signs.log_is_down || elapsed > settings_.failure_timeout;  // Or paused.
+  if (!is_down && client_at_ >= now - kSilence) served_ += elapsed;
+
+  const Roll roll = call_roll(now);
+  const bool proxies_fail = 2 * roll.prompt < roll.needed;
+  proxies_fail_since_ = proxies_fail ? std::min(proxies_fail_since_, now) : kNever;
+  const bool crowd_is_gone = misses_crowd(signs.renewers, is_down ? 0ns : elapsed, now);
+  // A frontend that loses calls on its own link says nothing of the others.
+  in_trouble_ = proxies_fail || crowd_is_gone || is_down || signs.lacks_frontends ||
+                (signs.loses_batches && roll.any_loses_renewals) ||
+                (roll.any_late && backlog_left_ > 0ns);
+  if (crowd_is_gone || 2 * roll.present < roll.needed - (is_new_cluster_ ? roll.unseen : 0)) {
+    return note_outage(2 * elapsed, kLongestSearch);
+  }
+  if (is_down) return note_outage(elapsed, kSearchAfterStall);
+  if (!in_trouble_) search_left_ = std::max(search_left_ - elapsed, 0ns);
+  // One frontend that stays late must not keep the doubt up for ever.
+  backlog_left_ = in_trouble_ || search_left_ > 0ns ? backlog_left_ - elapsed : 0ns;
+}
+
+void Doubt::note_outage(Duration more, Duration most) {
+  search_left_ = std::max(search_left_, std::min(search_left_ + more, most));
+  backlog_left_ = SecondExtension::kYouth;
+}
+
+// It makes no difference whether the clients seem to have moved to other frontends, since no server
+// can see a client that cannot reach those.
+Doubt::Roll Doubt::call_roll(Instant now) {
+  const auto is_heard = [&](const Frontend& it) {
+    return now - it.heard_at <= kMissedHeartbeats * settings_.heartbeat_interval;
+  };
+  const auto is_awaited = [&](const Frontend& it) { return served_ - it.served_by < kAwaited; };
+  absl::erase_if(frontends_, [&](auto& it) { return !is_heard(it.second) && !is_awaited(it.second); });
+  Roll roll;
+  std::size_t seen = 0;
+  std::size_t left = 0;
+  for (const auto& [frontend, it] : frontends_) {
+    const bool serves = is_heard(it) && it.in_service;
+    roll.any_late |= serves && it.late;
+    roll.any_loses_renewals |= is_heard(it) && it.loses_renewals;
+    if (frontend.node().role != Role::kProxy) continue;
+    ++seen;
+    if (!is_awaited(it)) continue;
+    ++roll.needed;
+    left += it.leaving ? 1 : 0;
+    roll.present += serves ? 1 : 0;
+    roll.prompt += serves && !it.late ? 1 : 0;
+  }
+  // A proxy that stops cleanly is not awaited, as long as its clients have another to go to.
+  if (roll.present > 0) roll.needed -= left;
+  // After a power cut the proxies may start last, and one by one.
+  if (served_ < kAwaited) roll.unseen = settings_.proxies - std::min<std::size_t>(seen, settings_.proxies);
+  roll.needed += roll.unseen;
+  return roll;
+}
+
+// Only those who call without a break make a crowd. A burst now and then leaves no silence to mind.
+bool Doubt::misses_crowd(std::uint64_t renewers, Duration elapsed, Instant now) {
+  if (client_at_ < now - kSilence) {
+    renewers_ = {};
+    counted_at_ = now;
+    crowd_awaited_ = std::max(crowd_awaited_ - elapsed, 0ns);
+    return crowd_awaited_ > 0ns;
+  }
+  renewers_.front() |= renewers;
+  if (client_at_ > counted_at_ + kSilence) {
+    crowd_awaited_ = std::popcount(renewers_[0] | renewers_[1]) >= kCrowd ? kAwaited : 0s;
+    renewers_ = {0, renewers_.front()};
+    counted_at_ = now;
+  }
+  return false;
+}
+
+// If most proxies fail and no client calls any frontend, no rival is kept waiting by a clock that
+// stands, for however long.
+Service Doubt::service() const {
+  if (proxies_fail_since_ != kNever &&
+      client_at_ < std::max(proxies_fail_since_, updated_at_ - 2 * kSilence)) {
+    return Service::kDown;
+  }
+  return in_trouble_ || search_left_ > 0ns ? Service::kInDoubt : Service::kNormal;
+}
+
+}  // namespace tidelock::nopaxos

@@ -20,7 +20,7 @@ nopaxos::Timing draw_timing(Random& random, Duration heartbeat, Duration timeout
 
 // Windows, logs and snapshots are mostly tiny, so that the paths beyond their limits are common.
 nopaxos::FlowSettings draw_flow_settings(Random& random) {
-  return {.window = {random.one_of({8U, 4096U}), random.one_of({16U, 4096U})},
+  const nopaxos::FlowSettings drawn{.window = {random.one_of({8U, 4096U}), random.one_of({16U, 4096U})},
           .max_backlog = random.one_of({256U, 1U << 18}),
           .backlog_shares = random.one_of({1U, 8U}),
           .urgent_shares = random.one_of({2U, 16U}),
@@ -42,6 +42,8 @@ nopaxos::FlowSettings draw_flow_settings(Random& random) {
           .rate_burst = random.one_of<Duration>({100ms, 1s}),
           .strangers_rate = random.one_of({100U, 1000U}),
           .ordinary_first_every = random.one_of({2U, 8U})};
+  random.bits();  // For a setting that is gone. Stories name seeds, whose other draws must stay.
+  return drawn;
 }
 
 nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {

@@ -4,25 +4,31 @@
 #include <bit>
 #include <utility>
 
+#include "protocol/client_messages.h"
+
 namespace tidelock::nopaxos {
 namespace {
 
 constexpr Duration kSilence = 1s;  // A waiter, or a holder of the shortest safe TTL, calls as often.
 constexpr int kCrowd = 10;         // Fewer connections may well have died together.
-// Frontends keep their calls while the log is down, so few clients are searching afterwards.
-constexpr Duration kSearchAfterStall = 300ms;
+// Frontends keep their calls through a stall of the log. But if stalls follow each other, the
+// clients' links may be blinking too, and a searching client misses most moments of service.
+constexpr Duration kSearchBetweenStalls = 300ms;
 // Sooner than it is taken off the list, so that an outage takes only 100 ms from a lease.
 constexpr int kMissedHeartbeats = 7;
 
 }  // namespace
 
-void Doubt::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, Instant now) {
+void Doubt::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, bool is_standby, Instant now) {
   started_at_ = std::min(started_at_, now);
   const HeartbeatExtension first = extension_of(heartbeat);
   const SecondExtension second = second_extension_of(heartbeat);
-  // A frontend that has served for a while shows that only this sequencer was away.
-  if (now - started_at_ <= settings_.frontend_timeout() && heartbeat.in_service &&
-      second.young_for <= SecondExtension::kYouth - kLongestSearch) {
+  // A frontend that had served for a while shows that only this sequencer was away. One that is no
+  // longer young also shows a standby that the stamping sequencer has seen the outage end.
+  const bool was_up = now - started_at_ <= settings_.frontend_timeout() &&
+                      second.young_for <= SecondExtension::kYouth - kLongestSearch;
+  if (heartbeat.in_service && (was_up || (is_standby && second.young_for == 0ns)) &&
+      std::exchange(assumes_outage_, false)) {
     search_left_ = std::min(search_left_, settings_.timing().fresh_for);
     crowd_awaited_ = {};
   }
@@ -47,30 +53,45 @@ void Doubt::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, Inst
 
 void Doubt::note_new_cluster() {
   is_new_cluster_ = true;
+  assumes_outage_ = false;
   search_left_ = backlog_left_ = crowd_awaited_ = {};
 }
 
 void Doubt::update(const Signs& signs, Instant now) {
   started_at_ = std::min(started_at_, now);
-  const Duration elapsed = now - std::min(std::exchange(updated_at_, now), now);
-  const bool is_down = signs.log_is_down || elapsed > settings_.failure_timeout;  // Or paused.
+  const Duration gap = now - std::min(std::exchange(updated_at_, now), now);
+  const bool was_paused = gap > settings_.failure_timeout;
+  const Duration elapsed = was_paused ? settings_.heartbeat_interval : gap;
+  const Roll roll = call_roll(now);
+  // A frontend that loses calls on its own link says nothing of the others.
+  const bool is_down =
+      was_paused || signs.log_is_down || (signs.loses_batches && roll.any_loses_renewals);
   if (!is_down && client_at_ >= now - kSilence) served_ += elapsed;
 
-  const Roll roll = call_roll(now);
   const bool proxies_fail = 2 * roll.prompt < roll.needed;
   proxies_fail_since_ = proxies_fail ? std::min(proxies_fail_since_, now) : kNever;
-  const bool crowd_is_gone = misses_crowd(signs.renewers, is_down ? 0ns : elapsed, now);
-  // A frontend that loses calls on its own link says nothing of the others.
-  in_trouble_ = proxies_fail || crowd_is_gone || is_down || signs.lacks_frontends ||
-                (signs.loses_batches && roll.any_loses_renewals) ||
-                (roll.any_late && backlog_left_ > 0ns);
+  const bool crowd_is_gone = !is_down && misses_crowd(signs.renewers, elapsed, now);
+  is_strained_ = proxies_fail || crowd_is_gone || signs.lacks_frontends;
+  is_held_up_ = is_down || (roll.any_late && backlog_left_ > 0ns);
+
   if (crowd_is_gone || 2 * roll.present < roll.needed - (is_new_cluster_ ? roll.unseen : 0)) {
-    return note_outage(2 * elapsed, kLongestSearch);
+    note_outage(2 * elapsed, kLongestSearch);
+  } else if (is_down) {
+    if (down_at_ < now - gap) {
+      search_after_stall_ = down_at_ > now - gap - kSilence ? kSearchBetweenStalls : settings_.timing().fresh_for;
+    }
+    down_at_ = now;
+    note_outage(elapsed, search_after_stall_);
+  } else {
+    // A search passes each dead address, and the sequencers', which clients may be unable to reach.
+    // It takes one more step to arrive, and its frontend needs another to notice that it is late.
+    const std::size_t all = std::max<std::size_t>(roll.needed, settings_.proxies);
+    const std::size_t steps = all - std::min(all, roll.present) + (all > 0 ? 4 : 3);
+    if (!is_strained_) search_left_ = std::clamp<Duration>(search_left_ - elapsed, 0ns, steps * kMaxDeferral);
+    // One frontend that stays late must not keep the doubt up for ever.
+    backlog_left_ = service() != Service::kNormal ? backlog_left_ - elapsed : 0ns;
+    assumes_outage_ &= search_left_ > 0ns;
   }
-  if (is_down) return note_outage(elapsed, kSearchAfterStall);
-  if (!in_trouble_) search_left_ = std::max(search_left_ - elapsed, 0ns);
-  // One frontend that stays late must not keep the doubt up for ever.
-  backlog_left_ = in_trouble_ || search_left_ > 0ns ? backlog_left_ - elapsed : 0ns;
 }
 
 void Doubt::note_outage(Duration more, Duration most) {
@@ -127,13 +148,15 @@ bool Doubt::misses_crowd(std::uint64_t renewers, Duration elapsed, Instant now) 
 }
 
 // If most proxies fail and no client calls any frontend, no rival is kept waiting by a clock that
-// stands, for however long.
+// stands, for however long. But a link that only blinks has rivals behind it, so the clock runs on.
 Service Doubt::service() const {
   if (proxies_fail_since_ != kNever &&
       client_at_ < std::max(proxies_fail_since_, updated_at_ - 2 * kSilence)) {
-    return Service::kDown;
+    return updated_at_ - proxies_fail_since_ < kSilence ? Service::kRecovering : Service::kDown;
   }
-  return in_trouble_ || search_left_ > 0ns ? Service::kInDoubt : Service::kNormal;
+  if (is_held_up_) return Service::kRecovering;
+  if (is_strained_) return Service::kStrained;
+  return search_left_ > 0ns ? Service::kRecovering : Service::kNormal;
 }
 
 }  // namespace tidelock::nopaxos

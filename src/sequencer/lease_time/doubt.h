@@ -36,7 +36,8 @@ class Doubt {
 
   explicit Doubt(const Settings& settings) : settings_(settings) {}
 
-  void record(FrontendId frontend, const FrontendHeartbeat& heartbeat, Instant now);
+  void record(FrontendId frontend, const FrontendHeartbeat& heartbeat, bool is_standby,
+              Instant now);
   [[nodiscard]] bool is_due(Instant now) const {
     return updated_at_ == kNever || now - updated_at_ >= settings_.heartbeat_interval;
   }
@@ -75,9 +76,13 @@ class Doubt {
   Duration served_{};                   // For how long clients have been calling and served.
 
   bool is_new_cluster_ = false;
-  bool in_trouble_ = true;
+  bool is_strained_ = true;
+  bool is_held_up_ = false;  // By an outage, or by its backlog.
+  Instant down_at_ = Instant::min();
+  Duration search_after_stall_{};
   Instant proxies_fail_since_ = kNever;
   // A sequencer that starts must assume an outage, and a crowd that has yet to return.
+  bool assumes_outage_ = true;
   Duration search_left_ = kLongestSearch;
   Duration backlog_left_ = SecondExtension::kYouth;
   Duration crowd_awaited_ = kAwaited;

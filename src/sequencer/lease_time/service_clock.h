@@ -9,7 +9,13 @@
 
 namespace tidelock::nopaxos {
 
-enum class Service : std::uint8_t { kNormal, kInDoubt, kDown };  // For holders. See doubt.h.
+// How holders fare, as Doubt sees it.
+enum class Service : std::uint8_t {
+  kNormal,
+  kStrained,    // Some may be unheard, perhaps for good.
+  kRecovering,  // Some may be unheard, from an outage that is ending.
+  kDown,        // Nobody is heard.
+};
 
 // The clock that a sequencer puts in its batches. It runs at full speed while anybody is served:
 //
@@ -21,7 +27,7 @@ enum class Service : std::uint8_t { kNormal, kInDoubt, kDown };  // For holders.
 // - Time is in doubt while the service is, and once the renewals' last save is too long ago.
 //
 // Before cluster version 4 a batch cannot say that it is in doubt. The clock then leaves that time
-// out instead, all but enough for a dead holder's lease to pass on in an overload that never ends.
+// out instead, but for enough that a dead holder's lease passes on in a strain that never ends.
 class ServiceClock {
  public:
   // Several ticks, so that a late save raises no doubt.
@@ -89,13 +95,13 @@ class ServiceClock {
   // A pause begins only when the next turn is due. But a process that has hardly run since its last
   // pause was not resting.
   [[nodiscard]] Duration counted(Instant now) const {
-    if (service_ == Service::kDown) return 0ns;
+    if (service_ >= (marks_doubt_ ? Service::kDown : Service::kRecovering)) return 0ns;
     const Duration rest =
         std::clamp((since_ - awake_since_ - least_pause_) / 16, 0ns, kLongestRest);
     const Instant end =
         now - since_ > least_pause_ ? since_ + floor<std::chrono::milliseconds>(rest) : now;
     const Instant until = marks_doubt_ ? answers_until_ + patience_ : runs_until_;
-    const bool is_slow = service_ == Service::kInDoubt && !marks_doubt_;
+    const bool is_slow = service_ == Service::kStrained && !marks_doubt_;
     return std::max(std::min({now, end, until}) - since_, 0ns) /
            (is_slow ? kSlowdownBeforeVersion4 : 1);
   }
@@ -105,7 +111,7 @@ class ServiceClock {
   void restart(Instant now) {
     const Duration step = counted(now);
     reading_ += step;
-    has_doubt_ |= marks_doubt_ && step > 0ns && (service_ == Service::kInDoubt || awaits_save(now));
+    has_doubt_ |= marks_doubt_ && step > 0ns && (service_ != Service::kNormal || awaits_save(now));
     answering_ += answering(now);
     if (now - since_ > least_pause_) awake_since_ = now;
     since_ = std::max(since_, now);

@@ -11,7 +11,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | Disk format 14, backup format 10, and a mark in new keys | built. The files' layouts are those of version 3. |
 | The journal is not compressed | built |
 | Lanes by name | to come. Tokens may then differ by larger steps. |
-| One bit of doubt in each batch | to come. The batch's mark has seven free bits. |
+| One bit of doubt in each batch | [built](doubt-and-rivals.md), with a principal's rival's time. The batch's mark has six more free bits. |
 | Permanent records, committed in parts | to come. A part is an ordinary request. |
 | Compact `Forward`s and `Answers` | designed below. They need no cluster version. |
 | Messages in pieces, for a small MTU | decided below. It needs no format of the log. |

@@ -13,9 +13,10 @@ using nopaxos::ClusterVersion;
 struct Alternatives {  // How many a variant has at each released version.
   std::size_t at_version_1 = 0;
   std::size_t at_version_2 = 0;
+  std::size_t at_version_3 = at_version_2;
 };
 
-constexpr Alternatives kRequests{9, 15};
+constexpr Alternatives kRequests{9, 15, 16};
 constexpr Alternatives kOperations{12, 21};
 constexpr Alternatives kPrincipalChanges{5, 7};
 constexpr Alternatives kLeaseOperations{0, 16};
@@ -24,6 +25,7 @@ constexpr Alternatives kGangSteps{0, 4};
 // Finds the newest alternative in a request, at any depth.
 struct Newest {
   static ClusterVersion in(const auto& variant, Alternatives known) {
+    if (variant.index() >= known.at_version_3) return nopaxos::kVersion4;
     if (variant.index() >= known.at_version_2) return nopaxos::kVersion3;
     return std::max(variant.index() < known.at_version_1 ? nopaxos::kVersion1 : nopaxos::kVersion2,
                     std::visit(Newest{}, variant));
@@ -53,7 +55,8 @@ ClusterVersion version_needed(const Request& request) { return Newest::in(reques
 
 bool decode_request(ByteView bytes, ClusterVersion version, Request& request) {
   return wire::decode_into(bytes, request) &&
-         (version >= nopaxos::kVersion3 || version_needed(request) < nopaxos::kVersion3);
+         (version >= nopaxos::kLatestVersion ||
+          version_needed(request) <= std::max(version, nopaxos::kVersion2));
 }
 
 }  // namespace tidelock::leases

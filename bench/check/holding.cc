@@ -131,9 +131,11 @@ void check_expiry(const Story& story, const ProgressClock& progress, Findings& f
   const auto ttl_or_calm = [&](const Operation& grant) {
     return std::max(ttl(grant), progress.doubted_before(grant.answered, kCalm) ? kCalm : 0s);
   };
-  const auto late = late_expiries(story, [&](Instant time) { return progress.served_until(time); }, ttl);
+  const auto late = late_expiries(
+      story, [&](Instant time) { return progress.served_until(time); }, ttl);
   if (late.empty()) return;
-  const auto unexplained = late_expiries(story, [&](Instant time) { return progress.at(time); }, ttl_or_calm);
+  const auto unexplained = late_expiries(
+      story, [&](Instant time) { return progress.at(time); }, ttl_or_calm);
   for (const Violation& violation : unexplained) findings.add(violation);
   findings.known_late_expiries += late.size() - unexplained.size();
 }

@@ -132,7 +132,8 @@ std::string describe_watchers(const Json& audiences) {
 
 std::string describe_known_delays(const Json& values) {
   return fill(
-      "overdue     {known_late_expiries} leases were kept over 1 s past their deadlines, while most "
+      "overdue     {known_late_expiries} leases were kept over 1 s past their deadlines, while "
+      "most "
       "proxies were down or most renewals were slow\n",
       values);
 }

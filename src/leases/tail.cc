@@ -77,7 +77,8 @@ void TailReader::read(const nopaxos::Request& request) {
     // The loss suspends every key again, so it does not matter whether one was confirmed.
     const bool confirms = std::holds_alternative<Administer::ConfirmKey>(administer->change);
     const bool touches_no_right = std::holds_alternative<Administer::RivalTime>(administer->change);
-    if (by == kOperator && !confirms && !touches_no_right) principals_.insert(administer->principal);
+    if (by == kOperator && !confirms && !touches_no_right)
+      principals_.insert(administer->principal);
   }
 }
 

@@ -118,11 +118,11 @@ inline constexpr std::uint32_t kMaxUrgentShareFactor = 4;
 // A sequencer also sends this unasked when it begins to stamp.
 struct HeartbeatReply {
   bool stamping = false;
-  bool hears_majority = false;            // Of the replicas, within the frontend_timeout.
-  Duration linger{};                      // The least time between two rounds of Forwards.
-  std::uint32_t busy_hosts = 0;           // The most that any frontend has reported.
-  std::uint32_t urgent_share_factor = 1;  // For each host's share, while saves are slow.
-  bool saves_slowly = false;              // The last save was slow.
+  bool hears_majority = false;                 // Of the replicas, within the frontend_timeout.
+  Duration linger{};                           // The least time between two rounds of Forwards.
+  std::uint32_t busy_hosts = 0;                // The most that any frontend has reported.
+  std::uint32_t urgent_share_factor = 1;       // For each host's share, while saves are slow.
+  bool saves_slowly = false;                   // The last save was slow.
   std::optional<Duration> awaits_proxies_for;  // Only release 0.4.0 sets it.
   std::vector<Allowance> allowances;
   Instant sent_at;

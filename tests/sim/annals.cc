@@ -166,7 +166,8 @@ void Annals::begin(Token token, Stake stake, Token replaces) {
   require_room(stake.name, token);
   std::erase_if(holders, [&](Token holder) {
     Stake& other = stakes_.at(holder);
-    other.passed_on = holder != token && std::min(other.terms.limit, stake.terms.limit) == kExclusive;
+    other.passed_on =
+        holder != token && std::min(other.terms.limit, stake.terms.limit) == kExclusive;
     if (other.passed_on && other.deadline > horizon_) probes_.hit("overdue lease yielded");
     return other.passed_on || other.deadline <= horizon_;
   });
@@ -322,7 +323,9 @@ void Annals::check_caught_up(const Bytes& prefix, Place place) {
   const Duration swept = recent_slots_.back().first - kSweptWithin - (then - its_horizon);
   require(next_under(prefix, place.next_change) == changes_.size(), "a watch misses no change");
   for (const auto& [token, stake] : stakes_) {
-    if (stake.deadline <= place.since || stake.deadline > std::min(swept, recent_slots_.back().second - kSweptWithin)) continue;
+    if (stake.deadline <= place.since ||
+        stake.deadline > std::min(swept, recent_slots_.back().second - kSweptWithin))
+      continue;
     require(watched_->seen_to_expire.contains(token) || !stake.name.starts_with(prefix),
             "a watch is told of each expiry promptly", token);
   }

@@ -45,7 +45,7 @@ class Annals {
     bool is_ticket = false;
     bool revoked = false;
     bool handed_off = false;
-    bool passed_on = false;  // It was overdue, and another has been granted its room.
+    bool passed_on = false;               // It was overdue, and another has been granted its room.
     std::optional<Duration> asked_since;  // By a rival, in doubt, since its last renewal.
     std::optional<Duration> believed_until;  // In an adoption's ticket: by the old holder.
     std::optional<leases::Secret> secret;    // Once an adoption has kept the token.
@@ -137,9 +137,9 @@ class Annals {
   std::map<std::pair<leases::ClientId, std::uint32_t>, Group> groups_;
   std::map<leases::Token, Stake> stakes_;             // Those that no write has ended.
   std::map<Bytes, std::set<leases::Token>> by_name_;  // Likewise, until the name is next granted.
-  std::set<leases::Token> outside_gangs_;  // All the tokens under kMemberPrefix that were.
+  std::set<leases::Token> outside_gangs_;    // All the tokens under kMemberPrefix that were.
   std::set<leases::Token> revoked_if_left_;  // Overdue, so they may have yielded before.
-  std::vector<leases::Change> changes_;    // All but expiries, and without revisions.
+  std::vector<leases::Change> changes_;      // All but expiries, and without revisions.
   std::shared_ptr<Watched> watched_ = std::make_shared<Watched>();
 };
 

@@ -29,7 +29,8 @@ class Contest {
   Filter of(Role role) {
     return {[this, role](const Packet& packet) {
       const auto is = [&](Address at) {
-        return at.kind == Address::Kind::kClient && at.index < roles_.size() && roles_[at.index] == role;
+        return at.kind == Address::Kind::kClient && at.index < roles_.size() &&
+               roles_[at.index] == role;
       };
       return is(packet.from) || is(packet.to);
     }};
@@ -64,7 +65,8 @@ class Contest {
     }
     pass(200ms);
     for (Orphan& each : orphans_) {
-      if (each.want == kWaits) each.second = add(kRival).acquire(each.name, {.ttl = 1h, .wait = 1h});
+      if (each.want == kWaits)
+        each.second = add(kRival).acquire(each.name, {.ttl = 1h, .wait = 1h});
     }
     pass(begins - now());
   }
@@ -110,7 +112,8 @@ class Contest {
     if (!was_passed && it.call && !it.call->ended()) return;
     const auto* lease = it.call ? it.call->as<leases::Lease>() : nullptr;
     outcome_.passed += was_passed ? 1 : 0;
-    if (was_passed || (it.call && it.call->granted()) || (lease != nullptr && lease->holders.empty())) {
+    if (was_passed || (it.call && it.call->granted()) ||
+        (lease != nullptr && lease->holders.empty())) {
       it.late = now() - it.deadline;
     } else if (now() >= it.next_call) {
       it.next_call = now() + (it.want == kReads ? 100ms : 500ms);
@@ -212,9 +215,11 @@ void blinking_proxies(Contest& run) {
 void lost_zone(Contest& run) {
   const auto is_lost = [site = run.cluster.leader().address().site(),
                         stamps = run.cluster.sequencer().address()](Address at) {
-    return at == stamps || (at.is_server() && at.kind != Address::Kind::kSequencer && at.site() == site);
+    return at == stamps ||
+           (at.is_server() && at.kind != Address::Kind::kSequencer && at.site() == site);
   };
-  run.cluster.trap({[=](const Packet& packet) { return is_lost(packet.from) || is_lost(packet.to); }});
+  run.cluster.trap(
+      {[=](const Packet& packet) { return is_lost(packet.from) || is_lost(packet.to); }});
   run.pass(6s);
 }
 void power_cut_with_half_the_proxies(Contest& run) {
@@ -240,7 +245,10 @@ const std::vector<Trouble>& troubles() {
       {"survivor_drops_70", eight, lossy_survivor(70), 10s, strand_all, true},
       {"flood_drops_a_third", small_socket, flooded_proxies(7500)},
       {"flood_drops_three_quarters", small_socket, flooded_proxies(20'000), 12s, strand_all, true},
-      {"urgent_flood", {.settings = {.flow = {.window = {64, 64}}}, .proxies = 1}, urgent_flood, 2s},
+      {"urgent_flood",
+       {.settings = {.flow = {.window = {64, 64}}}, .proxies = 1},
+       urgent_flood,
+       2s},
       {"syncs_of_150_ms", {}, syncs_of(150ms), 4 * 300ms},
       {"syncs_of_300_ms", {}, syncs_of(300ms), 4 * 600ms},
       {"syncs_of_1_s", {}, syncs_of(1s), 4 * 2s},
@@ -267,9 +275,12 @@ Contest::Outcome contest(const Trouble& trouble, nopaxos::ClusterVersion version
   run.populate();
   trouble.inflict(run);
   const Contest::Outcome got = run.finish();
-  fmt::print("lost_alone={} lost_to_rivals={} waiter={:.1f}s trier={:.1f}s reader={:.1f}s passed={}\n",
-             got.lost_alone, got.lost_to_rivals, got.late[Contest::kWaits] / 1.0s,
-             got.late[Contest::kTries] / 1.0s, got.late[Contest::kReads] / 1.0s, got.passed);
+  fmt::print(
+      "lost_alone={} lost_to_rivals={} waiter={:.1f}s trier={:.1f}s reader={:.1f}s passed={}\n",
+      got.lost_alone, got.lost_to_rivals,
+      got.late[Contest::kWaits] / std::chrono::duration<double>(1),
+      got.late[Contest::kTries] / std::chrono::duration<double>(1),
+      got.late[Contest::kReads] / std::chrono::duration<double>(1), got.passed);
   return got;
 }
 

@@ -393,8 +393,8 @@ void add_principals(Commands& commands) {
   commands.add<ListAll>("principals", "Show each principal's rights, quotas and use");
   commands.add<Add>("add-principal", "Make a principal, and a key file for it");
   commands.add<Set>("set-principal", "Change a principal's quotas, or add or drop rights");
-  commands.add<RivalTime>("rival-time",
-                          "Show or set how long a principal's overdue leases hold out against rivals");
+  commands.add<RivalTime>(
+      "rival-time", "Show or set how long a principal's overdue leases hold out against rivals");
   commands.add<RotatePrincipal>("rotate-principal", "Give a principal a new key");
   commands.add<WriteKey>("write-principal-key", "Write a principal's current key to a file");
   commands.add<ConfirmPrincipal>("confirm-principal", "Let a key work again after `accept-loss`");

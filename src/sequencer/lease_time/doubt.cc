@@ -9,8 +9,9 @@
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr Duration kSilence = 1s;  // A waiter, or a holder of the shortest safe TTL, calls as often.
-constexpr int kCrowd = 10;         // Fewer connections may well have died together.
+constexpr Duration kSilence =
+    1s;                     // A waiter, or a holder of the shortest safe TTL, calls as often.
+constexpr int kCrowd = 10;  // Fewer connections may well have died together.
 // Frontends keep their calls through a stall of the log. But if stalls follow each other, the
 // clients' links may be blinking too, and a searching client misses most moments of service.
 constexpr Duration kSearchBetweenStalls = 300ms;
@@ -19,7 +20,8 @@ constexpr int kMissedHeartbeats = 7;
 
 }  // namespace
 
-void Doubt::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, bool is_standby, Instant now) {
+void Doubt::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, bool is_standby,
+                   Instant now) {
   started_at_ = std::min(started_at_, now);
   const HeartbeatExtension first = extension_of(heartbeat);
   const SecondExtension second = second_extension_of(heartbeat);
@@ -37,6 +39,7 @@ void Doubt::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, bool
   }
   Frontend& entry = frontends_[frontend];
   entry = {.heard_at = now,
+           .served_at = heartbeat.in_service ? now : entry.served_at,
            .served_by = heartbeat.in_service ? served_ : entry.served_by,
            .in_service = heartbeat.in_service,
            .late = heartbeat.urgent_late,
@@ -54,6 +57,7 @@ void Doubt::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, bool
 void Doubt::note_new_cluster() {
   is_new_cluster_ = true;
   assumes_outage_ = false;
+  down_at_ = Instant::min();
   search_left_ = backlog_left_ = crowd_awaited_ = {};
 }
 
@@ -74,11 +78,15 @@ void Doubt::update(const Signs& signs, Instant now) {
   is_strained_ = proxies_fail || crowd_is_gone || signs.lacks_frontends;
   is_held_up_ = is_down || (roll.any_late && backlog_left_ > 0ns);
 
-  if (crowd_is_gone || 2 * roll.present < roll.needed - (is_new_cluster_ ? roll.unseen : 0)) {
-    note_outage(2 * elapsed, kLongestSearch);
+  // Clients stay with a proxy that is only briefly out of touch.
+  const bool proxies_are_gone =
+      !was_paused && 2 * roll.remembered + (is_new_cluster_ ? roll.unseen : 0) < roll.needed;
+  if (crowd_is_gone || proxies_are_gone) {
+    note_outage(kLongestSearch, kLongestSearch);
   } else if (is_down) {
     if (down_at_ < now - gap) {
-      search_after_stall_ = down_at_ > now - gap - kSilence ? kSearchBetweenStalls : settings_.timing().fresh_for;
+      search_after_stall_ =
+          down_at_ > now - gap - kSilence ? kSearchBetweenStalls : settings_.heartbeat_interval;
     }
     down_at_ = now;
     note_outage(elapsed, search_after_stall_);
@@ -87,7 +95,8 @@ void Doubt::update(const Signs& signs, Instant now) {
     // It takes one more step to arrive, and its frontend needs another to notice that it is late.
     const std::size_t all = std::max<std::size_t>(roll.needed, settings_.proxies);
     const std::size_t steps = all - std::min(all, roll.present) + (all > 0 ? 4 : 3);
-    if (!is_strained_) search_left_ = std::clamp<Duration>(search_left_ - elapsed, 0ns, steps * kMaxDeferral);
+    if (!is_strained_)
+      search_left_ = std::clamp<Duration>(search_left_ - elapsed, 0ns, steps * kMaxDeferral);
     // One frontend that stays late must not keep the doubt up for ever.
     backlog_left_ = service() != Service::kNormal ? backlog_left_ - elapsed : 0ns;
     assumes_outage_ &= search_left_ > 0ns;
@@ -106,7 +115,8 @@ Doubt::Roll Doubt::call_roll(Instant now) {
     return now - it.heard_at <= kMissedHeartbeats * settings_.heartbeat_interval;
   };
   const auto is_awaited = [&](const Frontend& it) { return served_ - it.served_by < kAwaited; };
-  absl::erase_if(frontends_, [&](auto& it) { return !is_heard(it.second) && !is_awaited(it.second); });
+  absl::erase_if(frontends_,
+                 [&](auto& it) { return !is_heard(it.second) && !is_awaited(it.second); });
   Roll roll;
   std::size_t seen = 0;
   std::size_t left = 0;
@@ -118,15 +128,18 @@ Doubt::Roll Doubt::call_roll(Instant now) {
     ++seen;
     if (!is_awaited(it)) continue;
     ++roll.needed;
+    roll.unseen += it.served_at == Instant::min() ? 1 : 0;
     left += it.leaving ? 1 : 0;
     roll.present += serves ? 1 : 0;
+    roll.remembered += it.served_at >= now - settings_.frontend_timeout() ? 1 : 0;
     roll.prompt += serves && !it.late ? 1 : 0;
   }
   // A proxy that stops cleanly is not awaited, as long as its clients have another to go to.
   if (roll.present > 0) roll.needed -= left;
   // After a power cut the proxies may start last, and one by one.
-  if (served_ < kAwaited) roll.unseen = settings_.proxies - std::min<std::size_t>(seen, settings_.proxies);
-  roll.needed += roll.unseen;
+  if (served_ >= kAwaited || seen >= settings_.proxies) return roll;
+  roll.needed += settings_.proxies - seen;
+  roll.unseen += settings_.proxies - seen;
   return roll;
 }
 

@@ -28,10 +28,11 @@ class Doubt {
 
   // What the sequencer sees by itself.
   struct Signs {
-    bool log_is_down = false;    // It hears no majority, or nothing has been saved for long.
-    bool loses_batches = false;  // Some have lately become no-ops.
+    bool log_is_down = false;      // It hears no majority, or nothing has been saved for long.
+    bool loses_batches = false;    // Some have lately become no-ops.
     bool lacks_frontends = false;  // One has no detour, or the sequencers' own are needed and fail.
-    std::uint64_t renewers = 0;  // A bit for each connection that has renewed since the last update.
+    std::uint64_t renewers =
+        0;  // A bit for each connection that has renewed since the last update.
   };
 
   explicit Doubt(const Settings& settings) : settings_(settings) {}
@@ -49,18 +50,20 @@ class Doubt {
  private:
   struct Frontend {
     Instant heard_at;
-    Duration served_by{};  // What `served_` was when it was last in service.
+    Instant served_at = Instant::min();  // When it was last in service,
+    Duration served_by{};                // and what `served_` was then.
     bool in_service = false;
     bool late = false;
     bool loses_renewals = false;
     bool leaving = false;
   };
   struct Roll {
-    std::size_t needed = 0;  // Proxies that some clients may depend on,
-    std::size_t unseen = 0;  // with those that only the configuration names.
-    std::size_t present = 0;
-    std::size_t prompt = 0;
-    bool any_late = false;  // Of all frontends.
+    std::size_t needed = 0;      // Proxies that some clients may depend on,
+    std::size_t unseen = 0;      // with those that have yet to be in service.
+    std::size_t remembered = 0;  // In service within the frontend_timeout,
+    std::size_t present = 0;     // and just now,
+    std::size_t prompt = 0;      // and not late.
+    bool any_late = false;       // Of all frontends.
     bool any_loses_renewals = false;
   };
 

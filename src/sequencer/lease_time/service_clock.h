@@ -72,7 +72,8 @@ class ServiceClock {
     marks_doubt_ = true;
   }
 
-  // For the next batch: whether any of the time since the last one was in doubt.
+  // For the next batch: whether there has been doubt since the last one. Even a batch with no time
+  // of its own must say so, since it takes over the time of those before it that are lost.
   [[nodiscard]] bool take_doubt(Instant now) {
     restart(now);
     return std::exchange(has_doubt_, false);
@@ -109,9 +110,8 @@ class ServiceClock {
     return std::max(std::min(now, answers_until_ + patience_) - since_, 0ns);
   }
   void restart(Instant now) {
-    const Duration step = counted(now);
-    reading_ += step;
-    has_doubt_ |= marks_doubt_ && step > 0ns && (service_ != Service::kNormal || awaits_save(now));
+    reading_ += counted(now);
+    has_doubt_ |= marks_doubt_ && (service_ != Service::kNormal || awaits_save(now));
     answering_ += answering(now);
     if (now - since_ > least_pause_) awake_since_ = now;
     since_ = std::max(since_, now);

@@ -110,10 +110,10 @@ TEST_F(Overdue, YieldsToACallerThatKeepsTryingAndTellsItWhenToReturn) {
   EXPECT_EQ(census().lease_time, 14s);
 }
 
-TEST_F(Overdue, OneCallProvesAtMostASecondAndACrowdNoMoreThanOneRival) {
+TEST_F(Overdue, RareCallsProveLittleAndACrowdNoMoreThanOneRival) {
   ada.hold("rare", {3s});
   doubt_for(5s);
-  EXPECT_EQ(doubt_for(1min, tries(bob, "rare"), 5s), 20s);
+  EXPECT_EQ(doubt_for(1min, tries(bob, "rare"), 5s), 15s);
   ada.hold("crowded", {3s});
   EXPECT_EQ(doubt_for(
                 1min, [&] { return tries(bob, "crowded")() || tries(cat, "crowded")(); }, kTick),

@@ -68,8 +68,8 @@ void Doubt::update(const Signs& signs, Instant now) {
   const Duration elapsed = was_paused ? settings_.heartbeat_interval : gap;
   const Roll roll = call_roll(now);
   // A frontend that loses calls on its own link says nothing of the others.
-  const bool is_down =
-      was_paused || signs.log_is_down || (signs.loses_batches && roll.any_loses_renewals);
+  const bool is_down = gap > settings_.timing().outage || signs.log_is_down ||
+                       (signs.loses_batches && roll.any_loses_renewals);
   if (!is_down && client_at_ >= now - kSilence) served_ += elapsed;
 
   const bool proxies_fail = 2 * roll.prompt < roll.needed;

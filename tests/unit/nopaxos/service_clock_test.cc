@@ -54,6 +54,7 @@ TEST_F(LeaseTime, FromVersion4RunsAtFullSpeedInDoubtAndSaysSo) {
   clock.begin_to_mark_doubt(now);
   for (const Service service : {Service::kStrained, Service::kRecovering, Service::kNormal}) {
     clock.set_service(service, now);
+    std::ignore = clock.take_doubt(now);
     EXPECT_EQ(serve_for(1s), 1s);
     EXPECT_EQ(clock.take_doubt(now), service != Service::kNormal);
   }

@@ -78,7 +78,7 @@ void Doubt::update(const Signs& signs, Instant now) {
   is_strained_ = proxies_fail || crowd_is_gone || signs.lacks_frontends;
   is_held_up_ = is_down || (roll.any_late && backlog_left_ > 0ns);
 
-  // Clients stay with a proxy that is only briefly out of touch.
+  // Clients stay with a proxy that is only briefly out of touch, as while it finds a detour.
   const bool proxies_are_gone =
       !was_paused && 2 * roll.remembered + (is_new_cluster_ ? roll.unseen : 0) < roll.needed;
   if (crowd_is_gone || proxies_are_gone) {
@@ -131,7 +131,7 @@ Doubt::Roll Doubt::call_roll(Instant now) {
     roll.unseen += it.served_at == Instant::min() ? 1 : 0;
     left += it.leaving ? 1 : 0;
     roll.present += serves ? 1 : 0;
-    roll.remembered += it.served_at >= now - settings_.frontend_timeout() ? 1 : 0;
+    roll.remembered += it.served_at >= now - 2 * settings_.frontend_timeout() ? 1 : 0;
     roll.prompt += serves && !it.late ? 1 : 0;
   }
   // A proxy that stops cleanly is not awaited, as long as its clients have another to go to.

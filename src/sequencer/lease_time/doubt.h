@@ -60,7 +60,7 @@ class Doubt {
   struct Roll {
     std::size_t needed = 0;      // Proxies that some clients may depend on,
     std::size_t unseen = 0;      // with those that have yet to be in service.
-    std::size_t remembered = 0;  // In service within the frontend_timeout,
+    std::size_t remembered = 0;  // In service a moment ago,
     std::size_t present = 0;     // and just now,
     std::size_t prompt = 0;      // and not late.
     bool any_late = false;       // Of all frontends.

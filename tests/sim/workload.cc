@@ -51,6 +51,7 @@ void Workload::think(ClientHost& client) {
 }
 
 void Workload::act(ClientHost& client) {
+  if (records_ && random_.chance(0.12)) return records_->act(client, any_wish().condition);
   if (random_.chance(0.06)) return gang_up(client);
   if (random_.chance(0.12)) {
     return random_.chance(0.6) ? pass_on(client) : schedule(client);

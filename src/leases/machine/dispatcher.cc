@@ -144,6 +144,12 @@ void Dispatcher::span_lanes(const Write& write, const Account& account, Client& 
   lanes.recount(owner);
 }
 
+void Dispatcher::store(const Write& write, Client& client, const Result& result) {
+  encode_result(result, reply_);
+  run_now(Merger::Store{request_, &client, write.client, write.number},
+          [&] { return ByteView(reply_); });
+}
+
 void Dispatcher::keep_alive(const KeepAlive& request, const Policy& policy, const Client* client,
                             const SeatGroup* group) {
   const nopaxos::Caller& caller = request_->caller;

@@ -32,6 +32,11 @@ class Renumbering {
       value = {numbers_.try_emplace(value, numbers_.size()).first->second};
     } else if constexpr (std::same_as<T, KeptAlive>) {
       value.sum = 0;
+    } else if constexpr (std::same_as<T, RecordSlice>) {  // Of one key.
+      Record record;
+      if (value.size > 0) record = *wire::decode<Record>(*wire::decode<ByteView>(value.bytes));
+      visit(record);
+      value = {wire::encode(record)};
     } else if constexpr (std::same_as<T, Recorded>) {
       value.result = encode(wire::decode<Result>(value.result).value());
     } else if constexpr (std::same_as<T, Page>) {  // Longer tokens end a page sooner.
@@ -100,11 +105,12 @@ TEST(MixedFleet, GetsEveryKindOfAnswerAndMeetsEachLimit) {
     }
   }
   EXPECT_GT(held_gangs, 3);
-  for (const Result& kind :
-       std::vector<Result>{Renewed{},  Granted{},     GrantedAll{}, Queued{},    Busy{},
-                           Released{}, Transferred{}, Revoked{},    Lease{},     Page{},
-                           Validity{}, Recorded{},    KeptAlive{},  HandedOff{}, AdoptionPending{},
-                           ValueSet{}, CordonState{}, Inspected{},  GangPage{},  LineCleared{}}) {
+  for (const Result& kind : std::vector<Result>{
+           Renewed{},   Granted{},     GrantedAll{}, Queued{},     Busy{},
+           Released{},  Transferred{}, Revoked{},    Lease{},      Page{},
+           Validity{},  Recorded{},    KeptAlive{},  HandedOff{},  AdoptionPending{},
+           ValueSet{},  CordonState{}, Inspected{},  GangPage{},   LineCleared{},
+           Committed{}, GuardFailed{}, PartStaged{}, RecordSlice{}}) {
     EXPECT_GT(kinds[kind.index()], 10) << kind.index();
   }
 }

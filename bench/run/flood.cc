@@ -78,8 +78,7 @@ class FloodConnection {
 
   void send_calls() {
     sealed_.clear();
-    channel_.seal(calls_, sealed_);
-    socket_.send(to_, sealed_);
+    for (const ByteView datagram : channel_.seal(calls_, sealed_)) socket_.send(to_, datagram);
     calls_.clear();
   }
 

@@ -257,7 +257,7 @@ func TestHandshakeVectors(t *testing.T) {
 	equal(t, channel.AnswerChallenge(unhex(v["challenge"])), unhex(v["hello_with_cookie"]))
 	equal(t, channel.AnswerChallenge(unhex(v["challenge"])), nil)
 	channel.Open(unhex(v["welcome"]))
-	equal(t, channel.Seal([]byte("ping")), unhex(v["from_client"]))
+	equal(t, channel.Seal([]byte("ping"))[0], unhex(v["from_client"]))
 	equal(t, string(channel.Open(unhex(v["to_client"]))), "pong")
 	for i := range unhex(v["to_client"]) {
 		damaged := unhex(v["to_client"])

@@ -86,6 +86,11 @@ func (c *connection) sendDatagram(to netip.AddrPort, messages []byte) {
 	}
 	if c.channel.Ready() {
 		c.channel.MarkNext(c.dispatcher.urgentCalls > 0)
-		_, _ = c.socket.WriteToUDPAddrPort(c.channel.Seal(messages), to)
+		if c.dispatcher.searchingSince != never {
+			c.channel.DoubtFrontend()
+		}
+		for _, datagram := range c.channel.Seal(messages) {
+			_, _ = c.socket.WriteToUDPAddrPort(datagram, to)
+		}
 	}
 }

@@ -18,7 +18,7 @@ func TestOnlyARejectedHelloBlamesTheKey(t *testing.T) {
 	}
 	channel.Hello()
 	channel.Open(unhex(v["welcome"]))
-	rejectAsForged(channel.Seal([]byte("ping")))
+	rejectAsForged(channel.Seal([]byte("ping"))[0])
 	equal(t, []any{channel.WantsHello(), channel.Complaint()}, []any{true, ""})
 	rejectAsForged(channel.Hello())
 	equal(t, strings.Contains(channel.Complaint(), "does not accept this key"), true)

@@ -82,7 +82,7 @@ void Backfill::receive(const nopaxos::Pulled& pulled, Instant now) {
 }
 
 void Backfill::file(ByteView record) {
-  constexpr std::size_t kRoomForRecords = nopaxos::kPieceSize - 64;
+  constexpr std::size_t kRoomForRecords = nopaxos::kFullPiece - 64;
   const std::optional decoded = leases::decode_change(record);
   if (!decoded || decoded->change.revision > end_) return;
   const ByteView name = decoded->change.name;

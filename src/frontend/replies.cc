@@ -88,7 +88,7 @@ void Replies::defer(const CallKey& key, const Arrival& arrival, Deferral::Reason
 Replies::Buffer& Replies::buffer_for(ConnectionId connection, std::size_t room) {
   Buffer& buffer = buffers_[connection.high % buffers_.size()];
   if (buffer.messages.empty()) used_.push_back(&buffer);
-  const bool fits = kMaxHeader + buffer.messages.size() + room <= wire::kMaxMessage;
+  const bool fits = kMaxHeader + buffer.messages.size() + room <= wire::kFullMessage;
   if (buffer.connection != connection || !fits) send(buffer);
   buffer.connection = connection;
   return buffer;
@@ -106,7 +106,8 @@ void Replies::send(Buffer& buffer) {
     add_advice(*arrival);
     const std::size_t advice_size = datagram_.size();
     add_route(buffer.connection, *arrival, in_service_.frontends);
-    if (datagram_.size() + buffer.messages.size() > wire::kMaxMessage) {
+    if (datagram_.size() > advice_size &&
+        datagram_.size() + buffer.messages.size() > wire::kFullMessage) {
       outlet_.to_client(buffer.connection, datagram_);
       datagram_.resize(advice_size);
     }

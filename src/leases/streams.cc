@@ -1,5 +1,7 @@
 #include "leases/streams.h"
 
+#include <algorithm>
+
 namespace tidelock::leases {
 namespace {
 
@@ -79,10 +81,10 @@ bool PieceWriter::fits(std::size_t bytes) const {
 }
 
 bool PieceWriter::add(ByteView position, ByteView record) {
-  if (!fits(position.size() + record.size())) {
+  if (!records_.empty() && !fits(position.size() + record.size())) {
     if (out_.size() + 1 >= shape_.pieces) return false;
     close(last_, true);
-    out_.back().resize(shape_.size);
+    out_.back().resize(std::max(out_.back().size(), shape_.size));
     after_ = last_;
     records_.clear();
   }

@@ -101,7 +101,7 @@ class PieceWriter {
  public:
   struct Shape {
     std::size_t pieces = 1;  // At most.
-    std::size_t size = nopaxos::kPieceSize;
+    std::size_t size = nopaxos::kFullPiece;
     ByteView head;  // Begins each piece.
   };
 

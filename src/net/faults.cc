@@ -45,6 +45,7 @@ void FaultBoard::set_weather(const Weather& weather) {
   shared_->doomed_stamp_percent = weather.doomed_stamp_percent;
   shared_->delay = weather.delay;
   shared_->server_datagrams_per_second = weather.server_datagrams_per_second;
+  shared_->mtu = weather.mtu;
 }
 
 void FaultBoard::block(Station from, Station to, bool on) {
@@ -74,7 +75,7 @@ Duration FaultBoard::zone_delay(Station from, Station to, const Address& peer) c
 Weather FaultBoard::weather() const {
   return {shared_->loss_percent,         shared_->loss_run, shared_->duplicate_percent,
           shared_->reorder_percent,      shared_->seed,     shared_->spares_clients,
-          shared_->doomed_stamp_percent, shared_->delay,    shared_->server_datagrams_per_second};
+          shared_->doomed_stamp_percent, shared_->delay,    shared_->server_datagrams_per_second, static_cast<std::uint32_t>(shared_->mtu)};
 }
 
 bool FaultBoard::blocked(Station from, Station to) const { return shared_->blocks[from][to] > 0; }

@@ -25,6 +25,7 @@ struct Weather {
   double doomed_stamp_percent = 0;  // No copy of these reaches any replica, repairs included.
   Duration delay{};                 // Also between clients and servers, whatever `spares_clients`.
   double server_datagrams_per_second = 0;  // See NetworkQueue. Zero is no limit.
+  std::uint32_t mtu = 0;  // Larger packets are lost, as if they had IPv6's header. Zero is no limit.
 };
 
 // One end of a link. The board's owner decides what each number stands for.
@@ -79,7 +80,8 @@ class FaultBoard {
     // Release 0.2 has sync delays here too, of stations that never ask for them.
     std::array<std::atomic<Zone>, kMaxStations> zones;
     std::array<std::array<std::atomic<Duration>, kMaxZones>, kMaxZones> zone_delays;
-    std::array<Duration, 4> spare;
+    std::atomic<std::uint64_t> mtu;
+    std::array<Duration, 3> spare;
   };
   static_assert(sizeof(Shared) == 10'056, "release 0.2 takes a board of no other size");
 

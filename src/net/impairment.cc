@@ -10,6 +10,7 @@ void Impairment::pass(Station from, Station to, const Datagram& datagram, Instan
   if (board_->blocked(from, to)) return;
 
   const Weather weather = board_->weather();
+  if (weather.mtu != 0 && datagram.bytes.size() + wire::kIpv6AndUdpHeaders > weather.mtu) return;
   const Duration delay = weather.delay + board_->zone_delay(from, to, datagram.peer);
   if (weather.spares_clients && (from == kClientStation || to == kClientStation)) {
     return deliver_after(delay, datagram, now, deliver);

@@ -9,7 +9,6 @@
 namespace tidelock::nopaxos {
 
 [[gnu::flatten]] void PackedOutputs::add(const Output& output) {
-  constexpr std::size_t kMaxPart = 1320;
   check(output.body.size() <= kMaxOutputBody, "an output fits a datagram");
   const std::size_t needed = size_ + kMaxOutputFraming + output.body.size();
   if (needed > bytes_.size()) bytes_.resize(std::max(needed, 2 * bytes_.size()));
@@ -18,7 +17,8 @@ namespace tidelock::nopaxos {
   if (batch_) out.varint(place);
   place == 0 ? wire::put(out, output) : wire::put(out, output.body);
   const std::size_t before = std::exchange(size_, out.next - bytes_.data());
-  if (size_ - (cuts_.empty() ? 0 : cuts_.back()) > (batch_ ? kMaxPlacedPart : kMaxPart)) {
+  const std::size_t begin = cuts_.empty() ? 0 : cuts_.back();
+  if (before > begin && size_ - begin > (batch_ ? kMaxPlacedPart : kFullBatch)) {
     cuts_.push_back(before);
   }
 }

@@ -8,13 +8,18 @@
 #include "base/bytes.h"
 #include "base/strong.h"
 #include "base/time.h"
+#include "wire/limits.h"
 
 namespace tidelock::nopaxos {
 
-// Chosen so that one of each, with its headers, fits a datagram.
+// Chosen so that one of each, with its headers, fits wire::kMaxMessage.
 inline constexpr std::size_t kMaxRequestBody = 1200;
 inline constexpr std::size_t kMaxOutputBody = 1100;
 inline constexpr std::size_t kMaxBatch = 1320;
+// What a batch is filled to, so that its stamp fits one datagram. Only a lone request passes it.
+inline constexpr std::size_t kFullBatch = wire::kFullMessage - 40;
+// Full batches differ by up to one request of the usual size.
+inline constexpr std::size_t kNearlyFullBatch = kFullBatch - 120;
 
 // A hash of one client's public key. It decides who gets an answer and who owns a stored result, so
 // a second public key with the same id would allow two holders of one lease.
@@ -58,7 +63,7 @@ constexpr std::chrono::milliseconds most_withheld_beside(Duration clock) {
 inline constexpr std::chrono::milliseconds kMostWithheldInVersion1{100};  // It ignores the rest.
 inline constexpr std::size_t kMaxBatchHeader = 10;  // Less than any Request takes.
 inline constexpr std::size_t kMaxBatchDate = 7;
-inline constexpr std::size_t kMaxPackedRequests = kMaxBatch - kMaxBatchHeader - kMaxBatchDate;
+inline constexpr std::size_t kMaxPackedRequests = kFullBatch - kMaxBatchHeader - kMaxBatchDate;
 // A compact one has two more bytes, and is still shorter than any batch with a request.
 constexpr bool is_tick(ByteView batch) {
   return batch.size() <= kMaxBatchHeader + kMaxBatchDate + 2;

@@ -48,7 +48,7 @@ void BatchWriter::begin(BatchEncoding encoding, const BatchHeader& header, WallT
   wire::put(out, header);
   if (encoding == BatchEncoding::kCompact) wire::put(out, date);
   plain_bytes_ = size_ = header_size_ = out.next - bytes_.data();
-  limit_ = std::min(size_ + std::min(room, kMaxPackedRequests), kMaxBatch);
+  limit_ = std::min(size_ + std::min(room, kMaxPackedRequests), kFullBatch);
   compacted_ = callers_ = 0;
   last_ = {};
   numbers_ = {};

@@ -43,7 +43,7 @@ struct Demand {
   std::uint32_t urgent_rate = 0;  // A part of `rate`.
   std::uint16_t host = 0;         // A digest of its address. Zero for all that has no other Demand.
 };
-inline constexpr std::size_t kMaxDemands = 56;  // So that a heartbeat fits a datagram.
+inline constexpr std::size_t kMaxDemands = 56;  // So that a heartbeat fits a message.
 
 // To every sequencer, so that a standby knows the frontends when it takes over.
 struct FrontendHeartbeat {
@@ -166,7 +166,7 @@ inline SecondReplyExtension second_extension_of(const HeartbeatReply& reply) {
 // only large datagrams looks like a dead link, and needs no detection of its own.
 template <class Message>
 Message padded(Message message) {
-  constexpr std::size_t kPaddedSize = wire::kMaxMessage - 24;  // The rest is for the envelope.
+  constexpr std::size_t kPaddedSize = wire::kFullMessage - 24;  // The rest is for the envelope.
   message.padding.resize(message.padding.size() + kPaddedSize -
                          std::min(wire::encode(message).size(), kPaddedSize));
   return message;

@@ -20,9 +20,14 @@ const std::optional<Key>& connection_root(const KeyShare& cluster, nopaxos::Call
   return only_reads ? cluster.proxies : cluster.root_of(caller.credential);
 }
 
-nopaxos::ConnectionId marked(nopaxos::ConnectionId id, const Watchword& watchword) {
+nopaxos::ConnectionId with_watchword(nopaxos::ConnectionId id, const Watchword& watchword) {
   const std::uint64_t word = std::bit_cast<std::uint32_t>(watchword.word);
   return {id.low, word << 32 | (id.high & UINT32_MAX)};
+}
+
+// `tagged` is the client's counter, or its hello's id.
+Prefix prefix_for(std::uint64_t tagged, Kind kind, std::uint64_t id) {
+  return {.version = tagged >= kPiecesTag ? kPiecesVersion : kVersion, .kind = kind, .id = id};
 }
 
 bool is_signed_with(const Key& secret, const Hello& hello) {
@@ -59,7 +64,7 @@ Gate::Opened Gate::open(ByteView datagram, ByteView source, Instant now, Bytes& 
   // Our file is an old copy. A rejection would blame the clients that have the right key.
   if (oldest_key_ > keyring_.keys.back().epoch) return Dropped{Drop::kUnknownEpoch};
   if (prefix->version != kVersion) return rejector_.reject(datagram, Drop::kOtherVersion, now);
-  if (prefix->kind == Kind::kFromClient) return on_messages(datagram, source, now, plain);
+  if (carries(prefix->kind, Kind::kFromClient)) return on_messages(datagram, source, now, plain);
   if (prefix->kind == Kind::kHello) return on_hello(datagram, source, host, now);
   return Dropped{Drop::kMisdirected};
 }
@@ -106,7 +111,7 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, ByteView host, I
   const Grant grant{id, connection_key(connection_root(*cluster, caller).value(), caller, source)};
   hello_reply_.clear();
   seal_with(welcome_key(principal, *agreed, client),
-            {.kind = Kind::kWelcome, .id = hello.prefix.id}, bytes_of(grant), hello_reply_);
+            prefix_for(hello.prefix.id, Kind::kWelcome, hello.prefix.id), bytes_of(grant), hello_reply_);
   return HelloReply{hello_reply_};
 }
 
@@ -115,7 +120,7 @@ nopaxos::ConnectionId Gate::connection_of(const PublicKey& client, bool writes) 
   const Key hash = derive(keyring_.naming, "id", {bytes_of(client)});
   if (!writes) return {hash[0].value, nopaxos::kReadOnlyConnection};
   const nopaxos::ConnectionId id{hash[0].value, hash[1].value};
-  return keyring_.began_at_version_3() ? marked(id, watchword_) : id;
+  return keyring_.began_at_version_3() ? with_watchword(id, watchword_) : id;
 }
 
 RateLimit& Gate::welcomes_of(ByteView host) {
@@ -174,7 +179,7 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
     const nopaxos::ConnectionId id = caller.connection;
     connection = &table_.add(id);
     // A frontend of an earlier release may have welcomed it.
-    watchword_.in_ids &= id.high == nopaxos::kReadOnlyConnection || id == marked(id, watchword_);
+    watchword_.in_ids &= id.high == nopaxos::kReadOnlyConnection || id == with_watchword(id, watchword_);
   }
   connection->window.record(header->counter);
   table_.note_heard(*connection, now);
@@ -185,17 +190,28 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
     connection->credential = header->credential;
     connection->source = Source(source);
   }
+  if (const Piece piece = piece_of(header->prefix.kind); piece != Piece::kWhole) {
+    if (!joiner_.join(bytes_of(first_of(*header)), piece, plain)) return Incomplete{};
+    if (plain.size() > wire::kMaxMessage) return Dropped{Drop::kMalformed};
+  }
   return FromClient{caller,           plain,
                     connection->pace, header->epoch != keyring_.current,
                     header->epoch,    connection->clock_origin};
 }
 
-std::optional<ByteView> Gate::seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out) {
-  check(messages.size() <= wire::kMaxMessage, "the messages fit a datagram");
+std::optional<ForClient> Gate::seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out) {
+  check(messages.size() <= wire::kMaxMessage, "the messages are within their bound");
   const Connection* connection = table_.find(to);
   if (!connection || !key_in_force(connection->epoch)) return std::nullopt;
-  seal_with(connection->key, {.kind = Kind::kToClient, .id = to.low}, messages, out);
-  return connection->source.view();
+  constexpr std::size_t kRoom = wire::kFullDatagram - sizeof(ToClientHeader) - kTagSize;
+  const std::uint64_t counter = connection->window.highest();
+  const auto seal_piece = [&](Piece piece, ByteView plain) {
+    seal_with(connection->key, prefix_for(counter, marked(Kind::kToClient, piece), to.low), plain,
+              out);
+  };
+  const Takes takes = counter >= kPiecesTag ? Takes::kPieces : Takes::kWhole;
+  return ForClient{connection->source.view(),
+                   seal_to_fit(messages, kRoom, takes, Cut::kAtFull, out, seal_piece)};
 }
 
 void Gate::seal_with(const Key& key, Prefix prefix, ByteView plain, Bytes& out) {

@@ -17,6 +17,7 @@
 #include "seal/hello_cookies.h"
 #include "seal/keys.h"
 #include "seal/packet.h"
+#include "seal/pieces.h"
 #include "seal/rejector.h"
 #include "seal/watchword.h"
 
@@ -44,6 +45,11 @@ struct HelloReply {
   ByteView datagram;
 };
 
+struct ForClient {
+  ByteView source;  // Where to send them. It is valid until the next Gate::open().
+  Datagrams datagrams;
+};
+
 // A frontend's end of its clients' connections, used by that frontend's thread alone.
 //
 // A connection's key is derived from the cluster key, its id, its credential and its source
@@ -55,6 +61,8 @@ class Gate {
   // this far.
   using HelloQuota = std::function<bool(nopaxos::Credential, Instant now)>;
 
+  using Opened = std::variant<FromClient, Incomplete, HelloReply, Dropped>;
+
   // A hello passes even while the Gate is over its own limit, if `assured` admits it. That must
   // admit fewer than kHellos in all.
   explicit Gate(RoleKeys keyring, HelloQuota quota = {}, HelloQuota assured = {});
@@ -64,12 +72,11 @@ class Gate {
 
   // `source` is as for Source. The result points into `plain` or this Gate, until the next call.
   // `host` is the source without its port.
-  std::variant<FromClient, HelloReply, Dropped> open(ByteView datagram, ByteView source,
-                                                     Instant now, Bytes& plain, ByteView host = {});
+  Opened open(ByteView datagram, ByteView source, Instant now, Bytes& plain, ByteView host = {});
 
-  // Appends one datagram to `out` and returns the source to send it to, valid until the next
-  // open(). Does nothing if we have not heard from that connection. At most wire::kMaxMessage.
-  std::optional<ByteView> seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out);
+  // Appends the datagrams to `out`. Does nothing if we have not heard from that connection. At most
+  // wire::kMaxMessage.
+  std::optional<ForClient> seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out);
 
   void rekey(RoleKeys keyring);
   // Earlier keys count as retired, though the keyring may have them.
@@ -82,8 +89,7 @@ class Gate {
   [[nodiscard]] std::size_t recent_connections(Instant now) const { return table_.recent(now); }
 
  private:
-  using Opened = std::variant<FromClient, HelloReply, Dropped>;
-
+  static constexpr std::size_t kWaitingPieces = 1024;
   // A welcome costs as much as fifty requests, so welcomes may take only about half of a thread's
   // time.
   static constexpr Rate kHellos{.per_second = 10'000, .burst = 2'000};
@@ -127,6 +133,7 @@ class Gate {
   Watchword watchword_;
   HelloCookies cookies_{watchword_.word};
   Bytes hello_reply_;
+  Joiner joiner_{kWaitingPieces};
   Rejector rejector_;
 };
 

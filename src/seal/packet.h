@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <cstring>
 #include <optional>
+#include <type_traits>
 
 #include "base/bytes.h"
 #include "seal/crypto.h"
@@ -24,6 +25,10 @@ inline constexpr std::uint8_t kVersion = 5;
 // 5, which is release 0.2.0, keep both below 2^63, and frontends refuse them.
 inline constexpr std::uint8_t kClientVersion = 6;
 inline constexpr std::uint64_t kClientVersionTag = std::uint64_t{0x80 | kClientVersion} << 56;
+// Version 7 only adds pieces (pieces.h). Whoever joins them has this tag in its counters and its
+// hellos' ids. A frontend tells such a client that it does too, by the version in its prefixes.
+inline constexpr std::uint8_t kPiecesVersion = 7;
+inline constexpr std::uint64_t kPiecesTag = std::uint64_t{0x80 | kPiecesVersion} << 56;
 inline constexpr std::array<char, 2> kMagic{'T', 'L'};
 
 enum class Kind : std::uint8_t {
@@ -35,6 +40,21 @@ enum class Kind : std::uint8_t {
   kPeer,
   kChallenge
 };
+
+// The top two bits of a prefix's kind, if that is kFromClient, kToClient or kPeer.
+enum class Piece : std::uint8_t { kWhole = 0, kFirst = 0x80, kSecond = 0xC0 };
+inline constexpr std::uint8_t kKindBits = 0x3F;
+
+constexpr Kind marked(Kind kind, Piece piece) {
+  return Kind((static_cast<std::uint8_t>(kind) & kKindBits) | static_cast<std::uint8_t>(piece));
+}
+constexpr Piece piece_of(Kind kind) {
+  return kind == marked(kind, Piece::kSecond)  ? Piece::kSecond
+         : kind == marked(kind, Piece::kFirst) ? Piece::kFirst
+                                               : Piece::kWhole;
+}
+// Whether a datagram of that kind holds a message of the kind `whole`, or a piece of one.
+constexpr bool carries(Kind kind, Kind whole) { return kind == marked(whole, piece_of(kind)); }
 
 // Prefix and Rejection stay the same in all versions, so that a mismatch can be reported.
 struct [[gnu::packed]] Prefix {
@@ -113,6 +133,20 @@ struct [[gnu::packed]] PeerHeader {
   std::uint8_t to = 0;
   std::uint64_t counter = 0;
 };
+
+// The header of the first piece of the message that a piece belongs to. A client's two counters are
+// both odd or both even, since that tells whether they are urgent.
+template <class Header>
+Header first_of(Header piece) {
+  if (piece_of(piece.prefix.kind) != Piece::kSecond) return piece;
+  piece.prefix.kind = marked(piece.prefix.kind, Piece::kFirst);
+  if constexpr (std::is_same_v<Header, ToClientHeader>) {
+    piece.nonce.counter -= 1;
+  } else {
+    piece.counter -= std::is_same_v<Header, FromClientHeader> ? 2 : 1;
+  }
+  return piece;
+}
 
 static_assert(sizeof(Hello) == sizeof(ToClientHeader) + sizeof(Grant) + kTagSize);
 static_assert(sizeof(Rejection) + Keyring::kMaxKeys * sizeof(RetirementProof) <=

@@ -10,7 +10,7 @@
 namespace tidelock::seal {
 namespace {
 
-static_assert(wire::kMaxMessage + sizeof(RunId) <= PeerChannel::kFullPlain);
+static_assert(wire::kMaxMessage + sizeof(RunId) <= PeerChannel::kMaxPlain);
 
 // No key has it. Such a run opens nothing, and only shows when its process was last heard.
 constexpr Epoch kDeadEpoch = 0;
@@ -21,6 +21,10 @@ Key run_key(const Key& link_secret, const PeerHeader& header) {
 }
 
 Nonce nonce(const PeerHeader& header) { return {.lane = header.to, .counter = header.counter}; }
+
+Takes sender_takes(const PeerHeader& header) {
+  return header.counter >= kPiecesTag ? Takes::kPieces : Takes::kWhole;
+}
 
 Epoch oldest_epoch(const PeerHeader& header) {
   return header.epoch - std::min<Epoch>(header.older_keys, header.epoch);
@@ -80,31 +84,60 @@ std::vector<nopaxos::Node> PeerChannel::heard_lately(Instant now) const {
   return nodes;
 }
 
-void PeerChannel::seal(nopaxos::Node to, ByteView message, Bytes& out, ByteView extension) {
-  if (!gives_orders(own_.from)) return seal_to(party(to), message, out);
+Datagrams PeerChannel::seal(nopaxos::Node to, ByteView message, Bytes& out, ByteView extension,
+                            Cut cut) {
+  if (gives_orders(own_.from)) return seal_order(party(to), message, extension, out);
+  return seal_to(party(to), message, peers_[party(to)].takes.value_or(Takes::kUnknown), cut, out);
+}
+
+// A server sends no more bytes than an order had. So if a report has two pieces, only the first
+// comes at first, and from then on that server's orders have two as well.
+Datagrams PeerChannel::seal_order(Party to, ByteView message, ByteView extension, Bytes& out) {
   Bytes padded;
   for (const ByteView part : {message, extension}) {
     wire::put_varint(padded, part.size());
     padded.append(part);
   }
-  padded.resize(std::max(padded.size(), kFullPlain));
-  seal_to(party(to), padded, out);
+  check_le(padded.size(), kMaxPlain, "an order fits a message");
+  const Takes takes = peers_[to].takes.value_or(Takes::kUnknown);
+  const bool is_long = padded.size() > kFullPlain;
+  if (takes == Takes::kPieces && (is_long || peers_[to].sends_pieces)) {
+    padded.resize(2 * kFullPlain);
+  } else {
+    padded.resize(takes == Takes::kWhole || is_long ? kMaxPlain : kFullPlain);
+  }
+  return seal_to(to, padded, takes, Cut::kAtFull, out);
 }
 
-void PeerChannel::seal_for_replicas(ByteView message, Bytes& out) {
-  seal_to(kAllReplicas, message, out);
+// One that has never been heard has not voted either. It asks for the stamps that it has missed.
+Takes PeerChannel::replicas_take() const {
+  unsigned forms = 0;
+  for (Party replica = 0; replica < nopaxos::kMaxReplicas; ++replica) {
+    if (peers_[replica].takes) forms |= static_cast<unsigned>(*peers_[replica].takes);
+  }
+  return forms == 0 ? Takes::kUnknown : static_cast<Takes>(forms);
 }
 
-void PeerChannel::seal_for_operator(const FromPeer& order, ByteView message, Bytes& out) {
-  seal_to(order.from_monitor ? kMonitor : kOperator, Bytes(bytes_of(order.run)).append(message),
-          out);
+Datagrams PeerChannel::seal_for_replicas(ByteView message, Bytes& out) {
+  return seal_to(kAllReplicas, message, replicas_take(), Cut::kAtFull, out);
 }
 
-void PeerChannel::seal_to(Party to, ByteView plain, Bytes& out) {
-  check(plain.size() <= kFullPlain, "a message fits a datagram");
+Datagrams PeerChannel::seal_for_operator(const FromPeer& order, ByteView message, Bytes& out) {
+  return seal_to(order.from_monitor ? kMonitor : kOperator,
+                 Bytes(bytes_of(order.run)).append(message), order.takes, Cut::kAtFull, out);
+}
+
+Datagrams PeerChannel::seal_to(Party to, ByteView plain, Takes takes, Cut cut, Bytes& out) {
+  check(plain.size() <= kMaxPlain || gives_orders(own_.from), "a message is within its bound");
+  return seal_to_fit(plain, kFullPlain, takes, cut, out,
+                     [&](Piece piece, ByteView bytes) { seal_piece(to, piece, bytes, out); });
+}
+
+void PeerChannel::seal_piece(Party to, Piece piece, ByteView plain, Bytes& out) {
   PeerHeader header = own_;
+  header.prefix.kind = marked(Kind::kPeer, piece);
   header.to = to;
-  header.counter = ++sent_[to];
+  header.counter = kPiecesTag + ++sent_[to];
   std::optional<Key>& key = own_keys_[to];
   if (!key) {
     const Key* secret = link_secret(*keyring_.find(keyring_.current), own_.from, to);
@@ -114,8 +147,7 @@ void PeerChannel::seal_to(Party to, ByteView plain, Bytes& out) {
   encrypt(*key, nonce(header), bytes_of(header), plain, out);
 }
 
-std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, Instant now,
-                                                             Bytes& plain) {
+PeerChannel::Opened PeerChannel::open(ByteView datagram, Instant now, Bytes& plain) {
   const auto prefix = peek_prefix(datagram);
   if (!prefix) return Dropped{Drop::kMalformed};
   if (prefix->kind == Kind::kRejection) {
@@ -129,7 +161,7 @@ std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, 
   if (prefix->version != kVersion) return rejector_.reject(datagram, Drop::kOtherVersion, now);
 
   const auto header = peek<PeerHeader>(datagram);
-  if (!header || prefix->kind != Kind::kPeer ||
+  if (!header || !carries(prefix->kind, Kind::kPeer) ||
       (header->from > kOperator && header->from != kMonitor)) {
     return Dropped{Drop::kMalformed};
   }
@@ -138,6 +170,12 @@ std::variant<FromPeer, Dropped, Complaint> PeerChannel::open(ByteView datagram, 
 
   if (const auto why = authenticate(*header, datagram, now, plain)) {
     return turn_away(*header, datagram, *why, now);
+  }
+  Peer& peer = peers_[header->from];
+  peer.takes = sender_takes(*header);
+  if (const Piece piece = piece_of(prefix->kind); piece != Piece::kWhole) {
+    peer.sends_pieces = true;
+    if (!joiner_.join(bytes_of(first_of(*header)), piece, plain)) return Incomplete{};
   }
   return unwrap(*header, plain);
 }
@@ -217,15 +255,20 @@ std::optional<Drop> PeerChannel::authenticate(const PeerHeader& header, ByteView
 }
 
 // Takes off what seal() and seal_for_operator() put around a message.
-std::variant<FromPeer, Dropped, Complaint> PeerChannel::unwrap(const PeerHeader& header,
-                                                               ByteView plain) const {
+PeerChannel::Opened PeerChannel::unwrap(const PeerHeader& header, ByteView plain) const {
   wire::Cursor in(plain);
   if (gives_orders(header.to) && in.fixed() != own_.prefix.id) return Dropped{Drop::kMisdirected};
   const ByteView message = gives_orders(header.from) ? in.take(in.varint()) : in.rest();
   const ByteView extension = gives_orders(header.from) ? in.take(in.varint()) : ByteView();
-  if (!in.ok()) return Dropped{Drop::kMalformed};
-  return FromPeer{node(header.from), RunId{header.prefix.id}, message, extension,
-                  header.from == kMonitor};
+  if (!in.ok() || message.size() + extension.size() > kMaxPlain) return Dropped{Drop::kMalformed};
+  const std::size_t datagrams = piece_of(header.prefix.kind) == Piece::kWhole ? 1 : 2;
+  return FromPeer{.from = node(header.from),
+                  .run = {header.prefix.id},
+                  .message = message,
+                  .extension = extension,
+                  .from_monitor = header.from == kMonitor,
+                  .takes = sender_takes(header),
+                  .wire_bytes = plain.size() + datagrams * (sizeof header + kTagSize)};
 }
 
 }  // namespace tidelock::seal

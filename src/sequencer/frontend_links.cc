@@ -8,9 +8,10 @@
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr std::size_t kMaxOutputs = wire::kMaxMessage - kAnswersHeader;
+// With the usual three votes, an Answers then fits one datagram.
+constexpr std::size_t kFullOutputs = wire::kFullMessage - 144;
 constexpr std::size_t kSlotOutputHeader = 40;
-static_assert(kSlotOutputHeader + kMaxOutputBody <= kMaxOutputs);
+static_assert(kSlotOutputHeader + kMaxOutputBody <= wire::kMaxMessage - kAnswersHeader);
 
 // Empty Forwards arrive even while nothing is answered. The later receipts make up for any dropped.
 constexpr std::size_t kMaxReceipts = 1 << 16;
@@ -78,7 +79,8 @@ void FrontendLinks::deliver(const Certificate& certificate, ByteView outputs) {
 void FrontendLinks::add_output(FrontendId to, ByteView encoded) {
   if (to.value >= kMaxFrontends) return;
   Bytes& outputs = links_[to.value].outputs;
-  if (outputs.size() + slot_.size() + encoded.size() > kMaxOutputs) send_answers(to);
+  const std::size_t room = group_.has_changed() ? wire::kFullMessage - kAnswersHeader : kFullOutputs;
+  if (!outputs.empty() && outputs.size() + slot_.size() + encoded.size() > room) send_answers(to);
   outputs.append(slot_).append(encoded);
   note_news(to);
 }

@@ -23,7 +23,7 @@ class LostBatches {
     }
     unmended_ = true;
     // Full batches differ by a few bytes, and any of them shows that the largest request can pass.
-    least_bytes_ = std::min(bytes, first_ ? least_bytes_ : kMaxRequestBody);
+    least_bytes_ = std::min(bytes, first_ ? least_bytes_ : kNearlyFullBatch);
     first_ = std::min(first_.value_or(slot), slot);
     last_ = std::max(last_, slot);
     last_at_ = now;

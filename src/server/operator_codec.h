@@ -8,14 +8,14 @@
 
 namespace tidelock::server {
 
-// Appends one datagram to `out`.
-void seal_order(seal::PeerChannel& channel, nopaxos::Node to, const Numbered<Order>& order,
+// Appends the datagrams to `out`.
+seal::Datagrams seal_order(seal::PeerChannel& channel, nopaxos::Node to, const Numbered<Order>& order,
                 Bytes& out);
 // An order of a later release is read as an Inquire. Returns nothing for a malformed one, or for
 // one of release 0.2.0, which has no extension.
 [[nodiscard]] std::optional<Numbered<Order>> decode_order(const seal::FromPeer& order);
 
-// If `report` would not fit a datagram, the lists of the
+// If `report` would not fit a message, the lists of the
 // busiest hosts and principals, and the counts of sessions by reason, of retried reads, of
 // streams and of grants and their ends, are left out.
 [[nodiscard]] Bytes encode_report(Numbered<Report> report);

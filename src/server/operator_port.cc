@@ -54,9 +54,10 @@ void OperatorPort::send(nopaxos::Node to, Numbered<Order> order) {
   addresses_.poll();
   const net::Address* address = addresses_.find(member_at(to));
   if (address == nullptr) return;
-  Bytes datagram;
-  seal_order(channel_, to, order, datagram);
-  outbox_.add(*address, datagram);
+  Bytes sealed;
+  for (const ByteView datagram : seal_order(channel_, to, order, sealed)) {
+    outbox_.add(*address, datagram);
+  }
   outbox_.flush();
 }
 
@@ -77,7 +78,7 @@ void OperatorPort::drain(Handler handle) {
   outbox_.flush();
   Bytes plain;
   intake_.drain(socket_, kMaxDrained, [&](const net::Datagram& datagram, Instant now) {
-    std::visit(Overloaded{on_peer, [&](const seal::Dropped& dropped) { drops_.count(dropped.why); },
+    std::visit(Overloaded{on_peer, [](seal::Incomplete) {}, [&](const seal::Dropped& dropped) { drops_.count(dropped.why); },
                           on_complaint},
                channel_.open(datagram.bytes, now, plain));
   });

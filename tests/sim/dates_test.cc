@@ -29,7 +29,7 @@ TEST(Dates, EveryBatchHasItsOwnThoughItIsFullOrBeginsASession) {
     if (round == 1) cluster.sequencer().crash();
     for (const CallPtr& call : calls) ASSERT_TRUE(cluster.await(call)->granted());
   }
-  EXPECT_GT(largest, kMaxRequestBody);
+  EXPECT_GT(largest, kNearlyFullBatch);
   EXPECT_EQ(misdated, 0);
 }
 

@@ -54,7 +54,7 @@ Trap& Network::delay(Filter filter, Duration delay) {
 
 void Network::send(Packet packet, Duration after) {
   const Bytes& bytes = *packet.bytes;
-  require(bytes.size() <= wire::kMaxMessage, "every message fits a datagram", bytes);
+  require(bytes.size() <= wire::kMaxMessage, "every message is within its bound", bytes);
   fingerprint_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(),
                                       fingerprint_ + world_.now().count() + packet.to.index);
   if (after == 0s) return pass(NetworkQueue::kSent, std::move(packet));
@@ -86,7 +86,9 @@ void Network::depart(Packet packet) {
   Random& random = world_.random;
   if (random.chance(weather_.duplication)) carry(packet, random.spread(1us, 5ms));
   if (random.chance(weather_.replay)) carry(packet, random.spread(20ms, 3s));
-  if (random.chance(weather_.loss)) return world_.trace("lost", packet);
+  for (std::size_t piece = 0; piece < packet.datagrams(); ++piece) {
+    if (random.chance(weather_.loss)) return world_.trace("lost", packet);
+  }
   if (random.chance(weather_.reordering)) held += random.spread(50us, 20ms);
   carry(std::move(packet), held);
 }

@@ -8,6 +8,7 @@
 #include "protocol/batch.h"
 #include "protocol/messages.h"
 #include "wire/codec.h"
+#include "wire/limits.h"
 
 namespace tidelock::sim {
 
@@ -44,6 +45,8 @@ struct Packet {
   bool may_wait = false;  // From a client that has no urgent call open, and says so.
 
   [[nodiscard]] bool between_servers() const { return from.is_server() && to.is_server(); }
+  // The seal cuts a long message in two.
+  [[nodiscard]] std::size_t datagrams() const { return bytes->size() > wire::kFullMessage ? 2 : 1; }
   // Which alternative of nopaxos::Message it holds, if it is between servers.
   [[nodiscard]] std::size_t message_index() const { return bytes->front(); }
 };
@@ -91,6 +94,9 @@ inline Filter carrying(std::size_t message_index) {
 inline Filter larger_than(std::size_t bytes) {
   return {[=](const Packet& packet) { return packet.bytes->size() > bytes; }};
 }
+
+// What a path with an MTU of 1,280 would lose if nothing were cut in two, as beside release 0.4.0.
+inline Filter too_long_for_a_small_mtu() { return larger_than(wire::kFullMessage); }
 
 template <class Message>
 Filter carrying() {

@@ -39,7 +39,7 @@ class SteadyLoss {
   void note_saved(std::size_t bytes) {
     if (bytes < least_bytes_) return;
     run_.reset();
-    least_bytes_ = nopaxos::kMaxRequestBody;
+    least_bytes_ = nopaxos::kNearlyFullBatch;
   }
   void end() { *this = SteadyLoss(longest_gap_); }
 
@@ -74,7 +74,7 @@ class SteadyLoss {
   Duration longest_gap_;
   std::set<Bytes> lost_renewals_;  // Their connections.
   std::optional<Run> run_;
-  std::size_t least_bytes_ = nopaxos::kMaxRequestBody;
+  std::size_t least_bytes_ = nopaxos::kNearlyFullBatch;
 };
 
 }  // namespace tidelock::sim

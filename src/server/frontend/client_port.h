@@ -56,7 +56,7 @@ class ClientPort final : frontend::Outlet {
   static constexpr int kMaxBacklog = 4 << 20;
   static constexpr std::size_t kLeastRoom = 512;  // That a datagram takes there, beyond its size.
   static constexpr std::size_t kLeastSocketful = 256;  // In datagrams.
-  static constexpr std::size_t kPaddedFrom = 800;
+  static constexpr std::size_t kPaddedFrom = 670;
 
   void shed_if_filling();
   void prefetch_for(std::span<const net::Datagram> datagrams) const;

@@ -21,7 +21,7 @@ inline constexpr std::uint32_t kReadOnlyWord = nopaxos::kReadOnlyConnection >> 3
 // A hello without a cookie, or messages of a read-only connection or under an even counter.
 [[nodiscard]] inline bool may_wait(ByteView datagram) {
   const auto header = seal::peek<seal::FromClientHeader>(datagram);
-  if (header && header->prefix.kind == seal::Kind::kFromClient) {
+  if (header && seal::carries(header->prefix.kind, seal::Kind::kFromClient)) {
     return header->id_high >> 32 == kReadOnlyWord || header->counter % 2 == 0;
   }
   const auto hello = seal::peek<seal::Hello>(datagram);
@@ -30,10 +30,11 @@ inline constexpr std::uint32_t kReadOnlyWord = nopaxos::kReadOnlyConnection >> 3
 }
 
 // Drops those, and some that are too short to be valid.
-[[nodiscard]] constexpr std::array<sock_filter, 11> shedding_filter() {
+[[nodiscard]] constexpr std::array<sock_filter, 12> shedding_filter() {
   constexpr std::uint32_t kCounter = kUdpHeader + offsetof(seal::FromClientHeader, counter);
   return {{
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kUdpHeader + offsetof(seal::Prefix, kind)),
+      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, seal::kKindBits),
       BPF_JUMP(BPF_JMP | BPF_JEQ, static_cast<std::uint32_t>(seal::Kind::kHello), 0, 2),
       BPF_STMT(BPF_LD | BPF_ABS, kUdpHeader + offsetof(seal::Hello, cookie)),
       BPF_JUMP(BPF_JMP | BPF_JEQ, 0, 5, 6),
@@ -53,7 +54,7 @@ inline constexpr std::uint32_t kReadOnlyWord = nopaxos::kReadOnlyConnection >> 3
   };
   const auto header = seal::peek<seal::FromClientHeader>(datagram);
   if (!header) return true;
-  if (header->prefix.kind == seal::Kind::kFromClient) {
+  if (seal::carries(header->prefix.kind, seal::Kind::kFromClient)) {
     return watchword.in_ids && header->id_high >> 32 != kReadOnlyWord &&
            !has_word_at(seal::Watchword::kInMessages);
   }
@@ -67,6 +68,7 @@ inline constexpr std::uint32_t kReadOnlyWord = nopaxos::kReadOnlyConnection >> 3
   const std::uint8_t if_unmarked = watchword.in_ids ? 7 : 8;
   return {
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kUdpHeader + offsetof(seal::Prefix, kind)),
+      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, seal::kKindBits),
       BPF_JUMP(BPF_JMP | BPF_JEQ, static_cast<std::uint32_t>(seal::Kind::kFromClient), 0, 3),
       BPF_STMT(BPF_LD | BPF_ABS, kUdpHeader + seal::Watchword::kInMessages),
       BPF_JUMP(BPF_JMP | BPF_JEQ, kReadOnlyWord, 9, 0),

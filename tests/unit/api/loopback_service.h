@@ -59,17 +59,17 @@ class LoopbackService {
       service_.execute(net::now() - began_, calls->caller, calls->messages);
     } else if (const auto* reply = std::get_if<seal::HelloReply>(&opened)) {
       socket_.send(datagram.peer, reply->datagram);
-    } else {
-      socket_.send(datagram.peer, std::get<seal::Dropped>(opened).rejection);
+    } else if (const auto* dropped = std::get_if<seal::Dropped>(&opened)) {
+      socket_.send(datagram.peer, dropped->rejection);
     }
   }
 
   void deliver(nopaxos::ConnectionId to, ByteView messages) {
     Bytes sealed;
-    const ByteView source = gate_.seal(to, messages, sealed).value();
+    const auto [source, datagrams] = gate_.seal(to, messages, sealed).value();
     net::Address address;
     std::memcpy(address.raw(), source.data(), source.size());
-    socket_.send(address, sealed);
+    for (const ByteView datagram : datagrams) socket_.send(address, datagram);
   }
 
   const Instant began_ = net::now();

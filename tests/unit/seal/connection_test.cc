@@ -29,7 +29,7 @@ TEST_F(Connections, AReplayCannotRedirectRepliesEvenAtANewSequencer) {
   EXPECT_EQ(knock(gate, captured, "elsewhere"), "forged");
   EXPECT_EQ(knock(gate, captured), "request");
   EXPECT_EQ(knock(gate, captured), "replayed");
-  EXPECT_EQ(gate.seal(caller.connection, "reply", plain), "home");
+  EXPECT_EQ(gate.seal(caller.connection, "reply", plain).value().source, "home");
   EXPECT_EQ(fresh.connections(), 0);
 }
 
@@ -62,7 +62,7 @@ TEST_F(Connections, AClientThatMovesShakesHandsAgainAndKeepsItsIdentity) {
   EXPECT_EQ(knock(gate, request_of(ada), "away"), "request");
   EXPECT_EQ(caller, before);
   EXPECT_EQ(knock(gate, straggler), "request");
-  EXPECT_EQ(gate.seal(caller.connection, "reply", plain), "away");
+  EXPECT_EQ(gate.seal(caller.connection, "reply", plain).value().source, "away");
 }
 
 TEST_F(Connections, JunkCannotHideFromAClientThatItHasMoved) {
@@ -147,7 +147,7 @@ TEST_F(Connections, AClientWhoseIdIsHalfTheSameIsAnotherCallerAndGetsOnlyItsOwnR
   EXPECT_NE(caller, adas);
   EXPECT_FALSE(ada.open(reply_from(gate), plain));
 
-  EXPECT_EQ(gate.seal(adas.connection, "reply", plain), "home");
+  EXPECT_EQ(gate.seal(adas.connection, "reply", plain).value().source, "home");
   EXPECT_EQ(knock(gate, request_of(ada)), "request") << "the twin's counter is not ada's";
 }
 

@@ -35,6 +35,20 @@ func connect(t *testing.T, config Config) *Client {
 type relay struct {
 	loseRequests, loseAnswers atomic.Bool
 	requests                  atomic.Int64
+	longest                   atomic.Int64 // If it is not zero, longer datagrams are lost.
+	tooLong, answerPieces     atomic.Int64
+}
+
+func (r *relay) fits(datagram []byte) bool {
+	const firstPieceToClient = 0x84
+	if len(datagram) > 3 && datagram[3] == firstPieceToClient {
+		r.answerPieces.Add(1)
+	}
+	if longest := r.longest.Load(); longest > 0 && int64(len(datagram)) > longest {
+		r.tooLong.Add(1)
+		return false
+	}
+	return true
 }
 
 // behindRelay gives a client that has registered.
@@ -54,13 +68,13 @@ func behindRelay(t *testing.T, config Config) (*Client, *relay) {
 		fronts[sequencer], config.Sequencers = front, append(config.Sequencers, front.LocalAddr().String())
 		go eachDatagram(front, func(datagram []byte, from netip.AddrPort) {
 			client.Store(from)
-			if r.requests.Add(1); !r.loseRequests.Load() {
+			if r.requests.Add(1); !r.loseRequests.Load() && r.fits(datagram) {
 				_, _ = back.WriteToUDPAddrPort(datagram, sequencer)
 			}
 		})
 	}
 	go eachDatagram(back, func(datagram []byte, from netip.AddrPort) {
-		if !r.loseAnswers.Load() && fronts[from] != nil { // Others write to the port's last owner.
+		if !r.loseAnswers.Load() && fronts[from] != nil && r.fits(datagram) { // Others write to the port's last owner.
 			_, _ = fronts[from].WriteToUDPAddrPort(datagram, client.Load().(netip.AddrPort))
 		}
 	})

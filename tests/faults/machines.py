@@ -6,12 +6,13 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from lab import BINARY, FOLDER, Cluster, need, shell, within
+from lab import FOLDER, Cluster, need, shell, within
 
 
 class Machine:
-    def __init__(self, number):
-        self.number, self.host = number, f"10.0.0.{number}"
+    def __init__(self, number, ipv6=False):
+        self.number, self.ipv6 = number, ipv6
+        self.host = f"[fd00::{number}]" if ipv6 else f"10.0.0.{number}"
         self.pid = subprocess.Popen(["unshare", "--net", "sleep", "3600"]).pid
         network = f"/proc/{self.pid}/ns/net"
         need(within(20, lambda: os.readlink(network) != os.readlink("/proc/1/ns/net")), "no namespace")
@@ -28,7 +29,8 @@ class Machine:
         self.shell(f"ip link add eth0 {wish} address 02:00:00:00:00:{self.number:02x} "
                    f"type veth peer name port{self.number} netns 1")
         shell(f"ip link set port{self.number} master lan up")
-        self.shell(f"ip address add {self.host}/24 dev eth0 && ip link set eth0 up")
+        address = f"{self.host.strip('[]')}/64 nodad" if self.ipv6 else f"{self.host}/24"
+        self.shell(f"ip address add {address} dev eth0 && ip link set eth0 up")
 
     def unplug(self):
         """Deletes its interface, and gives the index that it had."""
@@ -38,13 +40,16 @@ class Machine:
 
 
 class SpreadCluster(Cluster):
-    """Five replicas and two sequencers, running and healthy. The script's own machine is 10.0.0.1."""
+    """Five replicas and two sequencers, running and healthy. The script's own machine is 10.0.0.1, or fd00::1."""
 
-    def __init__(self, settings=""):
+    def __init__(self, settings="", ipv6=False):
         shell("ip link add lan address 02:00:00:00:00:01 type bridge mcast_snooping 0")
         shell("ip address add 10.0.0.1/24 dev lan && ip link set lan up")
-        self.machines = {("replica", index): Machine(10 + index) for index in range(5)}
-        self.machines |= {("sequencer", index): Machine(20 + index) for index in range(2)}
+        if ipv6:
+            shell("ip address add fd00::1/64 dev lan nodad")
+        make = (lambda number: Machine(number, ipv6)) if ipv6 else Machine
+        self.machines = {("replica", index): make(10 + index) for index in range(5)}
+        self.machines |= {("sequencer", index): make(20 + index) for index in range(2)}
         self.folder = Path(tempfile.mkdtemp(dir=FOLDER))
         self.config = self.folder / "tidelock.toml"
         self.env = {"PATH": os.environ["PATH"], "TIDELOCK_CONFIG": str(self.config)}
@@ -65,7 +70,7 @@ class SpreadCluster(Cluster):
 
     def run_on(self, server, *words):
         with open(self.folder / "{}-{}.log".format(*server), "a") as log:
-            return subprocess.Popen([*self.machines[server].enter, BINARY, *map(str, words)], env=self.env,
+            return subprocess.Popen([*self.machines[server].enter, self.program, *map(str, words)], env=self.env,
                                     stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
 

@@ -20,6 +20,11 @@ struct World {
     gate.seal(from.caller.connection, "reply", genuine.emplace_back());
     genuine.emplace_back(bytes_of(Rejection{{.id = from.caller.connection.low}, Drop::kForged}));
 
+    Bytes pieces;
+    for (const ByteView piece : client.seal(Bytes(wire::kMaxMessage, 'r'), pieces)) {
+      genuine.emplace_back(piece);
+    }
+
     PeerChannel sequencer(keyring, nopaxos::sequencer_node(0));
     sequencer.seal(nopaxos::replica_node(0), "gap", genuine.emplace_back());
     sequencer.seal_for_replicas("stamp", genuine.emplace_back());

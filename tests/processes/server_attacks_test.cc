@@ -92,10 +92,11 @@ TEST_F(Attacks, AMessageThatIsTooLargeToPassOnStopsNoServer) {
     seal::PeerChannel forger(keyring, from);
     for (Bytes padding(wire::kMaxMessage - 40, 'p');; padding += 'p') {
       const Bytes plain = charter + wire::encode(padded_with(padding));
-      if (plain.size() > seal::PeerChannel::kFullPlain) break;
-      Bytes datagram;
-      forger.seal(to, plain, datagram);
-      stranger.send(address_of(victim, config).resolve(), datagram);
+      if (plain.size() > seal::PeerChannel::kMaxPlain) break;
+      Bytes sealed;
+      for (const ByteView datagram : forger.seal(to, plain, sealed)) {
+        stranger.send(address_of(victim, config).resolve(), datagram);
+      }
     }
     const auto answers = [&](const ClusterStatus& status) { return status.process(victim); };
     const ClusterStatus status = cluster->await(answers, 60s);

@@ -55,6 +55,16 @@ TEST_F(Impaired, LosesTheShareThatWasAskedFor) {
   EXPECT_NEAR(percent_lost(send_every(10us)), 5, 0.2);
 }
 
+TEST_F(Impaired, LosesJustWhatIsTooLargeForTheMtu) {
+  owners.set_weather({.spares_clients = true, .mtu = 1280});
+  std::vector<std::size_t> passed;
+  for (const std::size_t size : {1232, 1233}) {
+    link.pass(kClientStation, 0, {{}, Bytes(size, 'x')}, now,
+              [&](const Datagram& got) { passed.push_back(got.bytes.size()); });
+  }
+  EXPECT_EQ(passed, std::vector<std::size_t>{1232});
+}
+
 TEST_F(Impaired, DelaysEveryDatagramAndKeepsTheirOrderEvenIfClientsAreSpared) {
   owners.set_weather({.spares_clients = true, .delay = 5ms});
   for (const Station from : {Station{1}, kClientStation}) {

@@ -33,6 +33,7 @@ struct Connections : testing::Test {
       caller = from->caller;
       return std::string(from->messages);
     }
+    if (std::holds_alternative<Incomplete>(opened)) return "incomplete";
     const auto* dropped = std::get_if<Dropped>(&opened);
     answer = dropped ? dropped->rejection : std::get<HelloReply>(opened).datagram;
     EXPECT_LE(answer.size(), datagram.size());

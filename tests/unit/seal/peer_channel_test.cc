@@ -43,10 +43,10 @@ TEST_F(Peers, AMessageIsHiddenAndNamesItsSender) {
 
 TEST_F(Peers, AStampIsSealedOnceForAllReplicasAndForNoSequencer) {
   Bytes stamp;
-  sequencer.seal_for_replicas(Bytes(wire::kMaxMessage, 's'), stamp);
-  EXPECT_LE(stamp.size(), wire::kMaxDatagram);
-  EXPECT_EQ(heard(replica, stamp), Bytes(wire::kMaxMessage, 's'));
-  EXPECT_EQ(heard(other_replica, stamp), Bytes(wire::kMaxMessage, 's'));
+  sequencer.seal_for_replicas(Bytes(wire::kFullMessage, 's'), stamp);
+  EXPECT_LE(stamp.size(), wire::kFullDatagram);
+  EXPECT_EQ(heard(replica, stamp), Bytes(wire::kFullMessage, 's'));
+  EXPECT_EQ(heard(other_replica, stamp), Bytes(wire::kFullMessage, 's'));
   EXPECT_EQ(heard(sequencer, stamp), "misdirected");
 }
 
@@ -114,7 +114,7 @@ TEST_F(Peers, OnlyAServerOfOurClusterWithAnOlderFileIsBehind) {
 
 TEST_F(Peers, AnOperatorAsksAtFullSizeAndTakesNoAnswerMeantForAnother) {
   const Bytes question = sealed(tool, replica_node(0), "status?");
-  EXPECT_EQ(question.size(), wire::kMaxDatagram);
+  EXPECT_EQ(question.size(), wire::kFullDatagram);
   const auto asked = std::get<FromPeer>(replica.open(question, now, plain));
   EXPECT_EQ(asked.message, "status?");
   EXPECT_EQ(asked.from, std::nullopt);

@@ -13,8 +13,8 @@ TEST(Padding, ItFillsADatagramAndAnswersNoCall) {
     pad_for_client(padded);
 
     ASSERT_TRUE(padded.starts_with(plain));
-    const bool has_room = plain.size() + 11 <= wire::kMaxMessage;
-    ASSERT_EQ(padded.size(), has_room ? wire::kMaxMessage : plain.size());
+    const bool has_room = plain.size() + 11 <= wire::kFullMessage;
+    ASSERT_EQ(padded.size(), has_room ? wire::kFullMessage : plain.size());
     ASSERT_TRUE(wire::decode_each<nopaxos::ToClient>(
         ByteView(padded).substr(plain.size()), [](const nopaxos::ToClient& message) {
           EXPECT_GT(std::get<nopaxos::Answer>(message).call, nopaxos::kMaxCallId);

@@ -121,8 +121,7 @@ TEST(ReportSizes, AnAcceptedLossWithTheLongestMemberListFits) {
   }
   seal::PeerChannel channel(seal::Keyring::generate(), std::nullopt);
   Bytes datagram;
-  seal_order(channel, nopaxos::replica_node(0), order, datagram);
-  EXPECT_LE(datagram.size(), wire::kMaxDatagram);
+  EXPECT_LE(seal_order(channel, nopaxos::replica_node(0), order, datagram).back().size(), wire::kMaxDatagram);
 }
 
 TEST(ReportSizes, APieceOfATailOrOfTheHoldsFits) {
@@ -134,8 +133,8 @@ TEST(ReportSizes, APieceOfATailOrOfTheHoldsFits) {
   inflate(challenge);
   seal::PeerChannel channel(seal::Keyring::generate(), std::nullopt);
   Bytes datagram;
-  seal_order(channel, nopaxos::replica_node(0), {{kLargeCount}, give, challenge}, datagram);
-  EXPECT_LE(datagram.size(), wire::kMaxDatagram);
+  const Numbered<Order> order{{kLargeCount}, give, challenge};
+  EXPECT_LE(seal_order(channel, nopaxos::replica_node(0), order, datagram).back().size(), wire::kMaxDatagram);
   EXPECT_LT(wire::protobuf::encode(Numbered<Report>{{kLargeCount}, piece, challenge}).size() + 2,
             wire::kMaxMessage);
 }

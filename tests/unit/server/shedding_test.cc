@@ -11,8 +11,8 @@
 namespace tidelock::server {
 namespace {
 
-Bytes with_counter(std::uint64_t counter) {
-  const seal::FromClientHeader header{.prefix = {.kind = seal::Kind::kFromClient},
+Bytes with_counter(std::uint64_t counter, seal::Piece piece = seal::Piece::kWhole) {
+  const seal::FromClientHeader header{.prefix = {.kind = marked(seal::Kind::kFromClient, piece)},
                                       .counter = counter};
   return Bytes(seal::bytes_of(header));
 }
@@ -23,8 +23,8 @@ Bytes with_cookie(const seal::Cookie& cookie) {
 }
 
 TEST(Shedding, TheKernelDropsJustWhatMayWait) {
-  const std::set<Bytes> shed{with_counter(seal::kClientVersionTag + 2), with_cookie({})};
-  const std::set<Bytes> kept{with_counter(seal::kClientVersionTag + 1), with_cookie({1})};
+  const std::set<Bytes> shed{with_counter(seal::kClientVersionTag + 2), with_cookie({}), with_counter(seal::kPiecesTag + 2, seal::Piece::kFirst)};
+  const std::set<Bytes> kept{with_counter(seal::kClientVersionTag + 1), with_cookie({1}), with_counter(seal::kPiecesTag + 1, seal::Piece::kSecond)};
   net::UdpSocket socket(net::Address::resolve("127.0.0.1:0"));
   net::Inbox inbox;
   const auto receive = [&](std::size_t count) {

@@ -14,7 +14,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | One bit of doubt in each batch | to come. The batch's mark has seven free bits. |
 | Permanent records, committed in parts | to come. A part is an ordinary request. |
 | Compact `Forward`s and `Answers` | designed below. They need no cluster version. |
-| Messages in pieces, for a small MTU | decided below. It needs no format of the log. |
+| Messages in pieces, for a small MTU | [built](small-mtus.md). It needs no cluster version. |
 
 ## The problem
 
@@ -123,7 +123,7 @@ So a body of over about 1,070 bytes cannot be sure to travel whole, and clients 
 does, and sends a larger request alone. The channel cuts any message that is still too long in two. The receiver keeps one first piece for each sender and drops it at
 the next, so nothing piles up. To lose either piece is to lose the message, which the protocol already bears. Clients need the same, in their own protocol's next version.
 
-**The pieces are not built,** and stamps are still padded to 1,452 bytes. `PlacedResults` always fit 1,280. A commit's parts should have at most 1,050 bytes, not 1,100, so that they never need pieces.
+[small-mtus](small-mtus.md) says what was built. A commit's parts should have at most 1,050 bytes, not 1,100, so that they never need pieces.
 
 ## What the link carries
 

@@ -63,6 +63,8 @@ Gate::Opened Gate::open(ByteView datagram, ByteView source, Instant now, Bytes& 
   if (!prefix) return Dropped{Drop::kMalformed};
   // Our file is an old copy. A rejection would blame the clients that have the right key.
   if (oldest_key_ > keyring_.keys.back().epoch) return Dropped{Drop::kUnknownEpoch};
+  const bool is_reflected = carries(prefix->kind, Kind::kToClient) || prefix->kind == Kind::kWelcome;
+  if (is_reflected && prefix->version == kPiecesVersion) return Dropped{Drop::kMisdirected};
   if (prefix->version != kVersion) return rejector_.reject(datagram, Drop::kOtherVersion, now);
   if (carries(prefix->kind, Kind::kFromClient)) return on_messages(datagram, source, now, plain);
   if (prefix->kind == Kind::kHello) return on_hello(datagram, source, host, now);

@@ -43,7 +43,7 @@ class Window {
     if (period < held * 5 / 2) return;
     period_began_at_ = now;
     pause_before_ = std::exchange(pause_, 0ns);
-    const std::uint64_t slots = std::exchange(answered_bytes_, 0) / kFullBatch * held / period;
+    const std::uint64_t slots = std::exchange(answered_bytes_, 0) / kMaxBatch * held / period;
     // The better of two periods, so that one stall does not narrow the window for the backlog.
     const std::uint64_t wanted = std::max(slots, std::exchange(slots_before_, slots));
     const std::uint64_t factor = std::min<std::uint64_t>(wanted, most_) / least_;

@@ -22,7 +22,7 @@ MIXED = "beside-0.4.0" in sys.argv
 OLD = program_of("0.4.0") if MIXED else None
 VALUE = b"v" * 256
 # A busy machine must cause no failover of its own, and a replica that was away must need a snapshot.
-SETTINGS = '[tuning]\nfailure_timeout = "500ms"\nsnapshot_after_bytes = 65536\nlog_tail_bytes = 0\n'
+SETTINGS = '[tuning]\nfailure_timeout = "200ms"\nsnapshot_after_bytes = 65536\nlog_tail_bytes = 0\n'
 
 
 class Site(SpreadCluster):

@@ -75,7 +75,7 @@ TEST(Golden, DatagramsOfPeersAndOperatorsOpen) {
 
 // Clients of 0.2.0 are refused, in the words that their own code can explain.
 template <class Served>
-bool is_served(const std::variant<FromClient, HelloReply, Dropped>& opened) {
+bool is_served(const auto& opened) {
   if (!ByteView(GOLDEN_FILES).ends_with("0.2.0")) {
     EXPECT_TRUE(std::holds_alternative<Served>(opened));
     return std::holds_alternative<Served>(opened);

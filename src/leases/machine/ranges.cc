@@ -195,6 +195,7 @@ void LeaseMachine::fetch(const nopaxos::Fetch& fetch, std::vector<Bytes>& pieces
   const bool is_frontend = fetch.caller.connection == nopaxos::kFrontendsConnection;
   const Revision newest = state.history.newest();
   PieceWriter::Shape shape{std::clamp(fetch.pull.pieces, 1U, nopaxos::kMaxPieces)};
+  if (state.config.version < nopaxos::kVersion4) shape.size = nopaxos::kPieceSize;
   const Overloaded answer{
       [&](const ReadRange& range) {
         if (find_problem(Request(range), state.limits)) return;

@@ -100,8 +100,8 @@ TEST_F(Replying, ADatagramOfCopiesDrawsAboutOneDatagramOfAnswers) {
   for (int round = 0; round < 2; ++round) {
     send(ada, calls);
     const std::vector<std::string> datagrams = heard(ada);
-    ASSERT_THAT(datagrams.size(), testing::AnyOf(1, 2));
-    EXPECT_THAT(datagrams.front(), testing::StartsWith("slot 1, answer 1, wait 2"));
+    ASSERT_THAT(datagrams, ElementsAre("slot 1, answer 1", testing::StartsWith("wait 2")));
+    EXPECT_THAT(datagrams.back(), testing::Not(testing::HasSubstr("answer")));
     EXPECT_EQ(deferred_for[ada.caller.connection], 0ms);
   }
 }

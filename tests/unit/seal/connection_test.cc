@@ -136,7 +136,7 @@ TEST_F(Connections, AClientWhoseIdIsHalfTheSameIsAnotherCallerAndGetsOnlyItsOwnR
     const FromClientHeader header{{.kind = Kind::kFromClient, .id = twin.connection.low},
                                   key.epoch,
                                   1,
-                                  kClientVersionTag + 1000,
+                                  kPiecesTag + 1000,
                                   id_high};
     Bytes datagram;
     encrypt(twins_key, {.counter = header.counter}, bytes_of(header), "decoy", datagram);

@@ -298,12 +298,6 @@ TEST(OverloadedFrontend, LeavesNoSlowRetriesBehindAtTwoOfTheFirstSixSeeds) {
   EXPECT_EQ(met, 2);
 }
 
-TEST(Temp, Rate) {
-  FrontendOverload run(nopaxos::kVersion3, atoi(getenv("SEED")));
-  run.overload();
-  run.recover();
-}
-
 TEST(OverloadedFrontend, LeavesNoSlowRetriesBehind) {
   const auto misses = [](nopaxos::ClusterVersion version) {
     for (std::uint64_t seed = 0; seed < 24; ++seed) {

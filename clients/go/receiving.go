@@ -8,10 +8,11 @@ import (
 	"tidelock/internal/seal"
 )
 
-const receiveBuffer = 2 << 20 // For the answers to a whole stream. The system may give less.
+const socketBuffers = 2 << 20 // For a whole stream of calls, and their answers. The system may give less.
 
 func (c *connection) keepReceiving(socket *net.UDPConn) {
-	_ = socket.SetReadBuffer(receiveBuffer)
+	_ = socket.SetReadBuffer(socketBuffers)
+	_ = socket.SetWriteBuffer(socketBuffers)
 	for buffer := make([]byte, seal.MaxDatagram); ; {
 		size, from, err := socket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
@@ -33,7 +34,7 @@ func (c *connection) receive(socket *net.UDPConn, from netip.AddrPort, datagram 
 	}
 	c.stopProbing()
 	if hello := c.channel.AnswerChallenge(datagram); hello != nil {
-		_, _ = c.socket.WriteToUDPAddrPort(hello, from)
+		c.write(hello, from)
 		return
 	}
 	now, source := c.now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port())

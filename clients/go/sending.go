@@ -82,7 +82,7 @@ func (c *connection) sendDatagram(to netip.AddrPort, messages []byte) {
 		c.seekWorkingPort(to, c.now)
 	}
 	if c.channel.WantsHello() {
-		_, _ = c.socket.WriteToUDPAddrPort(c.channel.Hello(), to)
+		c.write(c.channel.Hello(), to)
 	}
 	if c.channel.Ready() {
 		c.channel.MarkNext(c.dispatcher.urgentCalls > 0)
@@ -90,7 +90,7 @@ func (c *connection) sendDatagram(to netip.AddrPort, messages []byte) {
 			c.channel.DoubtFrontend()
 		}
 		for _, datagram := range c.channel.Seal(messages) {
-			_, _ = c.socket.WriteToUDPAddrPort(datagram, to)
+			c.write(datagram, to)
 		}
 	}
 }

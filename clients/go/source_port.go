@@ -40,6 +40,20 @@ func (c *connection) seekWorkingPort(to netip.AddrPort, now Instant) {
 	}
 }
 
+// write never waits. Datagrams for a dead machine on our subnet wait 3 s for ARP in their socket's buffer,
+// so a full buffer moves the connection to a new port. A rejection then starts the handshake for that.
+func (c *connection) write(datagram []byte, to netip.AddrPort) {
+	if isFull := writeUnlessFull(c.socket, datagram, to); !isFull || isClosed(c.closed) {
+		return
+	}
+	if fresh, err := net.ListenUDP("udp", nil); err == nil {
+		c.socket.Close()
+		c.socket = fresh
+		go c.keepReceiving(fresh)
+		writeUnlessFull(fresh, datagram, to)
+	}
+}
+
 func (p *sourcePort) stopProbing() {
 	if p.spare != nil {
 		p.spare.Close()

@@ -87,7 +87,6 @@ class Stranger {
   }
 
   seal::PeerChannel channel_{seal::Keyring::generate(), std::nullopt};
-  // Datagrams for a dead machine wait for ARP, and would fill a socket that the others shared.
   std::vector<std::pair<net::Address, net::UdpSocket>> targets_;
   net::Poller poller_;
   net::Inbox inbox_;

@@ -4,7 +4,9 @@
 
 #include <cerrno>
 #include <cstring>
+#include <optional>
 #include <span>
+#include <utility>
 
 #include "wire/limits.h"
 
@@ -92,10 +94,17 @@ void Trains::lay_out() {
 void Trains::send() {
   if (stored_ == 0) return;
   lay_out();
+  std::optional<UdpSocket> stand_in;
+  std::optional<std::size_t> stood_in_at;
   for (std::size_t next = 0; next < headers_.size();) {
-    const int sent = ::sendmmsg(socket_->fd(), &headers_[next], headers_.size() - next, 0);
+    const int fd = stand_in ? stand_in->fd() : socket_->fd();
+    const int sent = ::sendmmsg(fd, &headers_[next], headers_.size() - next, 0);
     if (sent > 0) {
       next += sent;
+      continue;
+    }
+    if (errno == EAGAIN && std::exchange(stood_in_at, next) != next) {
+      stand_in = socket_->stand_in();
       continue;
     }
     if (errno == EIO) offload_ = false;  // The network device cannot do it.

@@ -5,9 +5,7 @@
 #include <linux/errqueue.h>
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
-#include <linux/sockios.h>
 #include <netinet/udp.h>
-#include <sys/ioctl.h>
 
 #include <array>
 #include <cerrno>
@@ -50,10 +48,8 @@ std::vector<UdpSocket> UdpSocket::steered(const Address& local, std::size_t coun
       BPF_STMT(BPF_RET | BPF_A, 0),
   }};
   const sock_fprog program{steps.size(), steps.data()};
-  if (count > 1) {
-    require(set_option(sockets.front().fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program),
-            "steer datagrams among sockets");
-  }
+  const int refused = set_option(sockets.front().fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program);
+  if (count > 1) require(refused, "steer datagrams among sockets");
   return sockets;
 }
 
@@ -111,6 +107,31 @@ void UdpSocket::send(const Address& to, ByteView datagram) const {
   for (int tries = 0; tries < 2; ++tries) {
     if (::sendto(fd(), datagram.data(), datagram.size(), 0, to.raw(), to.size()) >= 0) return;
   }
+  if (errno != EAGAIN) return;
+  if (const std::optional other = stand_in()) {
+    ::sendto(other->fd(), datagram.data(), datagram.size(), 0, to.raw(), to.size());
+  }
+}
+
+// Sockets that share a port have a program that picks the receiver by its position. A stand-in comes
+// last, so no program picks it. Ours was bound alone, so a second server still cannot bind there.
+std::optional<UdpSocket> UdpSocket::stand_in() const {
+  int shared = 0;
+  socklen_t size = sizeof shared;
+  try {
+    require(::getsockopt(fd(), SOL_SOCKET, SO_REUSEPORT, &shared, &size), "share a port");
+    if (shared == 0) require(set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1), "share a port");
+    UdpSocket other(address(), Sharing::kSteered);
+    sock_filter the_first = BPF_STMT(BPF_RET | BPF_K, 0);
+    if (shared == 0) {
+      require(set_option(fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{1, &the_first}),
+              "steer datagrams among sockets");
+    }
+    return other;
+  } catch (const Error&) {
+    if (shared == 0) set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 0);
+    return std::nullopt;  // No descriptor is to be had.
+  }
 }
 
 std::optional<UdpSocket::Backlog> UdpSocket::backlog() const {
@@ -120,14 +141,6 @@ std::optional<UdpSocket::Backlog> UdpSocket::backlog() const {
     return std::nullopt;
   }
   return Backlog{info[SK_MEMINFO_RMEM_ALLOC], info[SK_MEMINFO_DROPS], info[SK_MEMINFO_RCVBUF]};
-}
-
-bool UdpSocket::is_clogged() const {
-  int waiting = 0;
-  int room = 0;
-  socklen_t size = sizeof room;
-  return ::ioctl(fd(), SIOCOUTQ, &waiting) == 0 &&
-         ::getsockopt(fd(), SOL_SOCKET, SO_SNDBUF, &room, &size) == 0 && waiting > room / 4;
 }
 
 std::optional<Address> UdpSocket::take_unreachable() const {

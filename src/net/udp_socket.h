@@ -38,8 +38,12 @@ class UdpSocket {
   void report_unreachable();  // Keep ICMP errors. The owner must then take them.
 
   void send(const Address& to, ByteView datagram) const;
-  // Whether a good part of the send buffer is taken, as by datagrams that wait for ARP.
-  [[nodiscard]] bool is_clogged() const;
+  // A socket that sends from this one's address and port, and has an empty buffer. This one still
+  // receives everything. Use it when this one's buffer is full, and close it at once.
+  //
+  // Datagrams for a dead machine on our subnet wait 3 s for ARP in their socket's buffer, and a
+  // stock kernel lets two such machines fill it. See journal/dead-peers.md.
+  [[nodiscard]] std::optional<UdpSocket> stand_in() const;
   struct Backlog {
     std::uint32_t bytes = 0;    // That wait to be read, with the kernel's bookkeeping.
     std::uint32_t dropped = 0;  // Datagrams that found no room, or were filtered, modulo 2^32.

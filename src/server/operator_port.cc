@@ -31,13 +31,13 @@ OperatorPort::OperatorPort(const config::Config& config, const seal::KeyringWatc
       intake_(std::move(intake)),
       keys_(keys),
       channel_(keys_.key(), std::nullopt) {
-  socket_.enlarge_buffers();  // What is sent to a dead machine on our subnet waits 3 s for ARP.
+  socket_.enlarge_buffers();
 }
 
 bool OperatorPort::renew_socket_if_unfit() {
   addresses_.poll();
   const net::Address wildcard = addresses_.wildcard();
-  if (wildcard.is_ipv6() == socket_.address().is_ipv6() && !socket_.is_clogged()) return false;
+  if (wildcard.is_ipv6() == socket_.address().is_ipv6()) return false;
   try {
     net::UdpSocket fresh(wildcard);
     fresh.enlarge_buffers();

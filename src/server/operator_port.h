@@ -27,8 +27,7 @@ class OperatorPort {
                Duration for_names = AddressBook::kFirstLookupsTimeout);
 
   // For one without `local`. Takes a new socket, and returns true, if the old one could not reach
-  // the servers: their names have turned out to be of the other family, or dead ones have clogged
-  // it.
+  // the servers, since their names have turned out to be of the other family.
   bool renew_socket_if_unfit();
 
   // Adds that server's latest challenge. Without a fresh one the order only fetches a report, so

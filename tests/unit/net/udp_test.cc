@@ -178,5 +178,16 @@ TEST(UdpBuffers, AreReportedSmallIfTheSystemAllowsOnlyPartOfThem) {
   ASSERT_EQ(::seteuid(user), 0);
 }
 
+TEST(StandIn, SendsFromTheSamePortAndTakesNothingThatArrives) {
+  const UdpSocket socket(kAnyPort);
+  for (int turn = 0; turn < 2; ++turn) {
+    const UdpSocket stand_in = socket.stand_in().value();
+    EXPECT_EQ(stand_in.address(), socket.address());
+    EXPECT_FALSE(UdpSocket::is_free(socket.address()));
+    for (int port = 0; port < 20; ++port) UdpSocket(kAnyPort).send(socket.address(), "x");
+    EXPECT_EQ(receive(socket, 20).size(), 20);
+  }
+}
+
 }  // namespace
 }  // namespace tidelock::net

@@ -1,0 +1,14 @@
+//go:build !linux
+
+package tidelock
+
+import (
+	"net"
+	"net/netip"
+)
+
+// Only Linux is known to charge a socket for the datagrams that wait for ARP.
+func writeUnlessFull(socket *net.UDPConn, datagram []byte, to netip.AddrPort) (isFull bool) {
+	_, _ = socket.WriteToUDPAddrPort(datagram, to)
+	return false
+}

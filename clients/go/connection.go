@@ -56,7 +56,7 @@ func dial(config Config) (*connection, error) {
 	}
 	c := &connection{
 		config: config, resolver: newResolver(names, len(config.Proxies)),
-		sourcePort: sourcePort{socket: socket, probeAt: never},
+		sourcePort: sourcePort{socket: socket, probeAt: never, heardAt: longAgo},
 		closed:     make(chan struct{}), loop: loop{now: longAgo, wakeAt: never},
 		channel: seal.NewChannel(key, randomBytes(), seal.FirstHello(uint64(randomOpaque()))),
 		waiters: map[Token]*place{}, holders: map[Token]*upkeep{}, rejectedAt: never, keyChangedAt: longAgo,
@@ -72,7 +72,8 @@ func dial(config Config) (*connection, error) {
 // open starts the goroutines, once the loop has its advance.
 func (c *connection) open() {
 	c.followKey()
-	c.resolver.start(c.closed, func(known knownFrontends) { c.do(func() { c.dispatcher.setKnown(known) }) })
+	c.resolver.rests = c.isRouted
+	c.resolver.start(c.closed, func(known knownFrontends) { c.do(func() { c.setKnown(known) }) })
 	go c.keepReceiving(c.socket)
 	openConnections.Store(c, nil)
 }
@@ -116,7 +117,7 @@ func (c *connection) isOverRate() bool {
 func (c *connection) silence(ctx context.Context, code Code) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	cause := "no answer in time from " + c.resolver.describe() + "; see `tidelock status`"
+	cause := "no answer in time from " + c.resolver.describe() + c.describeRefusal() + "; see `tidelock status`"
 	refused := c.dispatcher.lastRefusal
 	refusedLately := refused != nil && Now().Sub(refused.at) < c.config.RetryFor
 	switch {

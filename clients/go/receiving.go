@@ -33,6 +33,7 @@ func (c *connection) receive(socket *net.UDPConn, from netip.AddrPort, datagram 
 		return
 	}
 	c.stopProbing()
+	c.refused = nil
 	if hello := c.channel.AnswerChallenge(datagram); hello != nil {
 		c.write(hello, from)
 		return
@@ -46,7 +47,7 @@ func (c *connection) receive(socket *net.UDPConn, from netip.AddrPort, datagram 
 	}
 	wantedHello := c.channel.WantsHello()
 	if messages := c.channel.Open(datagram); messages != nil {
-		c.moves = 0
+		c.moves, c.heardAt = 0, now
 		c.dispatcher.receive(messages, source, now)
 	} else if wantedHello && !c.channel.WantsHello() {
 		c.dispatcher.startOverAt(longAgo)

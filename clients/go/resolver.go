@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-const firstRetriesPerInterval = 16
+const firstRetriesPerInterval, intervalsOfRest = 16, 30
 
 // A nameService says how to look a host up, and how often. Tests replace systemDNS.
 type nameService struct {
@@ -45,6 +45,10 @@ type resolver struct {
 	names   []hostPort
 	proxies int // The first so many names are those of proxies.
 
+	// While this is true, a host that resolves is looked up intervalsOfRest times as seldom. A lookup that is
+	// overdue follows within a first retry's time of its end. It is called without any lock.
+	rests func() bool
+
 	publishing sync.Mutex // Keeps the calls of onChange in order. It is taken before mu.
 	mu         sync.Mutex
 	found      [][]netip.AddrPort // For each name.
@@ -52,7 +56,7 @@ type resolver struct {
 }
 
 func newResolver(names []hostPort, proxies int) *resolver {
-	return &resolver{nameService: systemDNS, names: names, proxies: proxies,
+	return &resolver{nameService: systemDNS, names: names, proxies: proxies, rests: func() bool { return false },
 		found: make([][]netip.AddrPort, len(names)), problems: make([]string, len(names))}
 }
 
@@ -92,6 +96,11 @@ func (r *resolver) keepLookingUp(i int, closed <-chan struct{}, onChange func(kn
 		if !nap(delay/2+time.Duration(uint64(randomOpaque())%uint64(delay/2)), nil, closed) {
 			return
 		}
+		for naps := intervalsOfRest * firstRetriesPerInterval; err == nil && naps > 0 && r.rests(); naps-- {
+			if !nap(r.interval/firstRetriesPerInterval, nil, closed) {
+				return
+			}
+		}
 	}
 }
 
@@ -120,26 +129,32 @@ func (r *resolver) all() (all knownFrontends) {
 	return all
 }
 
-// describe gives the names, and why any of them does not resolve.
+// describe gives the names, their addresses, and why any of them does not resolve.
 func (r *resolver) describe() string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	parts := make([]string, len(r.names))
 	for i, name := range r.names {
-		if parts[i] = net.JoinHostPort(name.host, fmt.Sprint(name.port)); r.problems[i] != "" {
+		parts[i] = net.JoinHostPort(name.host, fmt.Sprint(name.port))
+		if _, err := netip.ParseAddr(name.host); err != nil && len(r.found[i]) > 0 {
+			var ips []string
+			for _, address := range r.found[i] {
+				ips = append(ips, address.Addr().String())
+			}
+			parts[i] += " at " + strings.Join(ips, ", ")
+		}
+		if r.problems[i] != "" {
 			parts[i] += " (" + r.problems[i] + ")"
 		}
 	}
 	return strings.Join(parts, " or ")
 }
 
-// usable gives all the IPv4 addresses or, if there are none, all the IPv6 addresses, in order.
+// usable gives the addresses in order.
 func usable(ips []netip.Addr, port uint16) (addresses []netip.AddrPort) {
 	sort.Slice(ips, func(a, b int) bool { return ips[a].Unmap().Less(ips[b].Unmap()) }) // IPv4 first.
 	for _, ip := range ips {
-		if ip.Unmap().Is4() == ips[0].Unmap().Is4() {
-			addresses = append(addresses, netip.AddrPortFrom(ip.Unmap(), port))
-		}
+		addresses = append(addresses, netip.AddrPortFrom(ip.Unmap(), port))
 	}
 	return addresses
 }

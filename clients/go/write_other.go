@@ -8,7 +8,7 @@ import (
 )
 
 // Only Linux is known to charge a socket for the datagrams that wait for ARP.
-func writeUnlessFull(socket *net.UDPConn, datagram []byte, to netip.AddrPort) (isFull bool) {
-	_, _ = socket.WriteToUDPAddrPort(datagram, to)
-	return false
+func writeUnlessFull(socket *net.UDPConn, datagram []byte, to netip.AddrPort) error {
+	_, err := socket.WriteToUDPAddrPort(datagram, to)
+	return err
 }

@@ -5,6 +5,8 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <system_error>
 #include <utility>
 
 #include "base/error.h"
@@ -17,6 +19,7 @@ constexpr int kSocketBuffers = 2 << 20;  // For a whole stream of calls. The sys
 ClientSocket::ClientSocket(const config::Config& config, const Sources& sources,
                            net::Poller& poller, net::Waker& waker)
     : poller_(poller),
+      waker_(waker),
       proxies_(config.proxies.size()),
       zone_(config.client_zone),
       resolver_(frontend_names(config),
@@ -28,19 +31,25 @@ ClientSocket::ClientSocket(const config::Config& config, const Sources& sources,
   poller_.watch(socket_.fd());
 }
 
-bool ClientSocket::poll() {
-  if (!resolver_.poll()) return false;
+std::vector<net::Address> ClientSocket::addresses_of_family(bool ipv6) const {
+  std::vector<net::Address> addresses = destinations_;
+  std::erase_if(addresses, [&](const net::Address& each) { return each.is_ipv6() != ipv6; });
+  return addresses;
+}
+
+bool ClientSocket::poll(bool is_routed, Instant now) {
+  resolver_.rest(is_routed && heard_at_ > now - kRouteLasts);
+  if (!resolver_.poll()) return std::exchange(has_new_family_, false);
   const std::vector<net::Address> before = std::exchange(destinations_, resolver_.all_addresses());
   // The socket was opened before the names showed which family they have.
-  if (!destinations_.empty() &&
-      std::ranges::count(destinations_, socket_.address().is_ipv6(), &net::Address::is_ipv6) == 0) {
+  if (!destinations_.empty() && addresses_of_family(is_ipv6_).empty()) {
     try {
       move_to(net::UdpSocket(net::wildcard_for(destinations_)));
     } catch (const Error&) {
       destinations_ = before;  // This machine cannot reach the new ones.
     }
   }
-  return destinations_ != before;
+  return std::exchange(has_new_family_, false) || destinations_ != before;
 }
 
 void ClientSocket::move_to(net::UdpSocket other) {
@@ -49,6 +58,10 @@ void ClientSocket::move_to(net::UdpSocket other) {
   poller_.watch(other.fd());
   poller_.forget(socket_.fd());
   socket_ = std::move(other);
+  if (is_ipv6_ == socket_.address().is_ipv6()) return;
+  is_ipv6_ = !is_ipv6_;
+  has_new_family_ = true;
+  waker_.wake();
 }
 
 void ClientSocket::seek_working_port(const net::Address& to, const seal::ClientChannel& channel,
@@ -61,16 +74,30 @@ void ClientSocket::seek_working_port(const net::Address& to, const seal::ClientC
       move_to(std::move(*spare_));
     } else if (now >= probe_at_) {
       probe_at_ = now + kProbeInterval;
-      Bytes probe;
-      channel.probe(probe);
-      spare_.emplace(socket_.address().with_port(0)).send(to, probe);
+      probe(to, channel);
     }
   } catch (const Error&) {
     spare_.reset();  // No descriptor is to be had. The present port may yet work.
   }
 }
 
-void ClientSocket::on_datagram(bool has_messages) {
+void ClientSocket::probe(const net::Address& to, const seal::ClientChannel& channel) {
+  std::vector<net::Address> targets = addresses_of_family(!is_ipv6_);
+  probes_other_family_ = !probes_other_family_ && !targets.empty();
+  if (!probes_other_family_) targets = {to};
+  Bytes datagram;
+  channel.probe(datagram);
+  spare_.emplace(targets.front().any());
+  for (const net::Address& target : targets) spare_->send(target, datagram);
+}
+
+void ClientSocket::send(const net::Address& to, ByteView datagram) {
+  if (!socket_.send(to, datagram) && to.is_ipv6() == is_ipv6_) refused_.emplace(to, errno);
+}
+
+void ClientSocket::on_datagram(bool has_messages, Instant now) {
+  refused_.reset();
+  if (has_messages) heard_at_ = now;
   spare_.reset();
   probe_at_ = kNever;
   if (has_messages) patience_ = kProbeInterval;
@@ -80,6 +107,7 @@ client::KnownFrontends ClientSocket::frontends() const {
   client::KnownFrontends known{.zone = zone_, .learned = learned_->all()};
   for (std::size_t name = 0; name < resolver_.names().size(); ++name) {
     for (const net::Address& address : resolver_.addresses(name)) {
+      if (address.is_ipv6() != is_ipv6_) continue;
       (name < proxies_ ? known.proxies : known.sequencers).push_back(config::endpoint_of(address));
     }
   }
@@ -91,9 +119,20 @@ void ClientSocket::share_news(client::FrontendList& list) const {
 }
 
 std::string ClientSocket::describe() const {
-  const std::string names = absl::StrJoin(
-      resolver_.names(), " or ", [](std::string* out, const auto& name) { *out += name.text(); });
-  const std::vector<std::string> problems = resolver_.problems();
+  std::string names;
+  for (std::size_t index = 0; index < resolver_.names().size(); ++index) {
+    const net::HostPort& name = resolver_.names()[index];
+    names += (index == 0 ? "" : " or ") + name.text();
+    if (name.literal() || resolver_.addresses(index).empty()) continue;
+    names +=
+        " at " + absl::StrJoin(resolver_.addresses(index), ", ",
+                               [](std::string* out, const auto& each) { *out += each.host(); });
+  }
+  std::vector<std::string> problems = resolver_.problems();
+  if (refused_) {
+    problems.push_back(fmt::format("cannot send to {}: {}", refused_->first.text(),
+                                   std::generic_category().message(refused_->second)));
+  }
   return problems.empty() ? names : fmt::format("{} ({})", names, absl::StrJoin(problems, "; "));
 }
 

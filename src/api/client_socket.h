@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "api/learned_frontends.h"
@@ -22,37 +23,51 @@ class ClientSocket {
   ClientSocket(const config::Config& config, const Sources& sources, net::Poller& poller,
                net::Waker& waker);
 
-  // True if frontends() has changed. It never waits for a name server.
-  bool poll();
+  // True if frontends() has changed. It never waits for a name server. A client that `is_routed`
+  // hears of the frontends from the cluster, so its names are seldom looked up while that lasts.
+  bool poll(bool is_routed, Instant now);
 
   // A load balancer keeps a source port with one backend, even a dead one. So after a silence the
-  // client probes from a spare port, and moves there if only that one is answered. See "Source
-  // ports" in docs/internals/protocol.md. Call this before each send, unless the frontends are
-  // reached directly.
+  // client probes from a spare port, and moves there if only that one is answered. Every second
+  // probe goes to the addresses of the other family, if there are any. See "Source ports" in
+  // docs/internals/protocol.md. Call this before each send, unless the frontends are reached
+  // directly.
   void seek_working_port(const net::Address& to, const seal::ClientChannel& channel, Instant now);
-  void on_datagram(bool has_messages);
+  void send(const net::Address& to, ByteView datagram);
+  void on_datagram(bool has_messages, Instant now);
 
   [[nodiscard]] const net::UdpSocket& socket() const { return socket_; }
-  // Every address of every name. It is empty until one of them has resolved.
+  // Every address of every name, in the socket's family. It is empty until one of them has
+  // resolved.
   [[nodiscard]] client::KnownFrontends frontends() const;
   // Passes on what a client has learned to the clients that this process makes later.
   void share_news(client::FrontendList& list) const;
-  [[nodiscard]] std::string describe() const;  // The names, and why any does not resolve.
+  // The names, their addresses, why any does not resolve, and why the last send failed, if it did.
+  [[nodiscard]] std::string describe() const;
 
  private:
   static constexpr Duration kProbeInterval = 150ms;
+  static constexpr Duration kRouteLasts = 25s;  // Without a message. Check-ins are more frequent.
 
+  [[nodiscard]] std::vector<net::Address> addresses_of_family(bool ipv6) const;
+  void probe(const net::Address& to, const seal::ClientChannel& channel);
   void move_to(net::UdpSocket other);
 
   net::Poller& poller_;
+  net::Waker& waker_;
   std::size_t proxies_;  // The resolver has their names first, and then the sequencers'.
   std::string zone_;
   net::Resolver resolver_;
   std::shared_ptr<LearnedFrontends> learned_;
   std::vector<net::Address> destinations_;
   net::UdpSocket socket_;
+  bool is_ipv6_ = socket_.address().is_ipv6();
+  bool has_new_family_ = false;
+  Instant heard_at_ = Instant::min();
+  std::optional<std::pair<net::Address, int>> refused_;  // A destination, and errno.
 
   std::optional<net::UdpSocket> spare_;
+  bool probes_other_family_ = false;
   Instant probe_at_ = kNever;           // kNever while no datagram awaits an answer.
   Duration patience_ = kProbeInterval;  // It grows with each move, since each costs a handshake.
 };

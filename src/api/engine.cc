@@ -122,7 +122,7 @@ void Engine::send(const nopaxos::Endpoint& to, ByteView datagram) {
   if (!connection_.connection().frontends().has_route()) {
     socket_.seek_working_port(address, connection_.channel(), net::now_counting_suspend());
   }
-  socket_.socket().send(address, datagram);
+  socket_.send(address, datagram);
 }
 
 void Engine::serve() {
@@ -160,7 +160,7 @@ Instant Engine::step() {
   return inspect([&](Instant now) {
     for (const net::Datagram& datagram : datagrams) {
       socket_.on_datagram(
-          connection_.receive(config::endpoint_of(datagram.peer), datagram.bytes, now));
+          connection_.receive(config::endpoint_of(datagram.peer), datagram.bytes, now), now);
     }
     socket_.share_news(connection_.connection().frontends());
     waker_.clear();  // Before looking for any of the news that it announces.
@@ -170,7 +170,10 @@ Instant Engine::step() {
     }
     std::ignore = run_some_jobs(now);
     run_timed_jobs(now, now);
-    if (socket_.poll()) connection_.connection().set_known_frontends(socket_.frontends());
+    client::Connection& connection = connection_.connection();
+    if (socket_.poll(connection.frontends().has_route() && !connection.is_searching(), now)) {
+      connection.set_known_frontends(socket_.frontends());
+    }
     const Instant give_up_at = give_up_if_rejected(now);
     const Instant advance_at = connection_.advance(now);
     const Instant job_at = timed_jobs_.empty() ? kNever : timed_jobs_.begin()->first;

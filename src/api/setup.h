@@ -20,7 +20,7 @@ struct Sources {
   std::function<std::optional<seal::PrincipalKey>()> new_key;
   // Throws Error.
   std::function<std::vector<net::Address>(const net::HostPort&)> look_up =
-      &net::HostPort::resolve_all;
+      &net::HostPort::resolve_both_families;
   std::function<void(const std::string&)> warn;  // Needed if there is a `new_key`.
 };
 

@@ -73,9 +73,16 @@ Duration FaultBoard::zone_delay(Station from, Station to, const Address& peer) c
 }
 
 Weather FaultBoard::weather() const {
-  return {shared_->loss_percent,         shared_->loss_run, shared_->duplicate_percent,
-          shared_->reorder_percent,      shared_->seed,     shared_->spares_clients,
-          shared_->doomed_stamp_percent, shared_->delay,    shared_->server_datagrams_per_second, static_cast<std::uint32_t>(shared_->mtu)};
+  return {shared_->loss_percent,
+          shared_->loss_run,
+          shared_->duplicate_percent,
+          shared_->reorder_percent,
+          shared_->seed,
+          shared_->spares_clients,
+          shared_->doomed_stamp_percent,
+          shared_->delay,
+          shared_->server_datagrams_per_second,
+          static_cast<std::uint32_t>(shared_->mtu)};
 }
 
 bool FaultBoard::blocked(Station from, Station to) const { return shared_->blocks[from][to] > 0; }

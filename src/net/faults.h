@@ -25,7 +25,8 @@ struct Weather {
   double doomed_stamp_percent = 0;  // No copy of these reaches any replica, repairs included.
   Duration delay{};                 // Also between clients and servers, whatever `spares_clients`.
   double server_datagrams_per_second = 0;  // See NetworkQueue. Zero is no limit.
-  std::uint32_t mtu = 0;  // Larger packets are lost, as if they had IPv6's header. Zero is no limit.
+  std::uint32_t mtu =
+      0;  // Larger packets are lost, as if they had IPv6's header. Zero is no limit.
 };
 
 // One end of a link. The board's owner decides what each number stands for.

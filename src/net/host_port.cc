@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "base/error.h"
 #include "base/fork_guard.h"
@@ -93,15 +94,27 @@ std::string HostPort::text() const {
 }
 
 std::vector<Address> HostPort::resolve_all() const {
+  std::vector<Address> found = resolve_both_families();
+  const bool is_ipv6 = found.front().is_ipv6();
+  std::erase_if(found, [&](const Address& address) { return address.is_ipv6() != is_ipv6; });
+  return found;
+}
+
+std::vector<Address> HostPort::resolve_both_families() const {
   std::vector<Address> found = look_up_all();
+  const auto is_preferred_loopback = [&](const Address& address) {
+    return address.is_ipv6() == found.front().is_ipv6() && is_installers_loopback(address);
+  };
   if (literal_ || !peers_ || means_loopback(host_) ||
-      std::ranges::none_of(found, is_installers_loopback)) {
+      std::ranges::none_of(found, is_preferred_loopback)) {
     return found;
   }
   const std::optional<Address> source = source_towards_peers();
   if (!source) return found;
+  const bool was_ipv6 = found.front().is_ipv6();
   std::erase_if(found, [](const Address& address) { return address.is_loopback(); });
-  if (found.empty()) found.push_back(source->with_port(port_));
+  if (found.empty() || found.front().is_ipv6() != was_ipv6)
+    found.assign(1, source->with_port(port_));
   return found;
 }
 
@@ -133,10 +146,8 @@ std::vector<Address> HostPort::look_up_all() const {
   if (const int failure = look_up(host_, port_, 0, found)) {
     throw Error("cannot resolve the host \"{}\": {}", host_, ::gai_strerror(failure));
   }
-  if (!std::ranges::all_of(found, &Address::is_ipv6)) {
-    std::erase_if(found, [](const Address& address) { return address.is_ipv6(); });
-  }
-  std::ranges::sort(found, {}, &Address::bytes);
+  std::ranges::sort(found, {},
+                    [](const Address& each) { return std::pair(each.is_ipv6(), each.bytes()); });
   found.erase(std::unique(found.begin(), found.end()), found.end());
   return found;
 }

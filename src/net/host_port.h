@@ -38,6 +38,8 @@ class HostPort {
   // All of the host's IPv4 addresses or, if it has none, all of its IPv6 addresses. They are
   // sorted, so that all machines agree on the first.
   [[nodiscard]] std::vector<Address> resolve_all() const;
+  // The same, followed by the IPv6 addresses of a host that has both kinds.
+  [[nodiscard]] std::vector<Address> resolve_both_families() const;
   [[nodiscard]] Address resolve() const { return literal_ ? *literal_ : resolve_all().front(); }
   // For listening under a name that several machines share: this machine's address, if it has one.
   [[nodiscard]] Address resolve_local() const;

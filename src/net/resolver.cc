@@ -19,6 +19,7 @@ namespace tidelock::net {
 namespace {
 
 constexpr int kFirstRetriesPerInterval = 16;
+constexpr int kIntervalsOfRest = 30;
 
 // So that a fleet that started together does not ask together.
 Duration jittered(Duration delay) {
@@ -44,9 +45,10 @@ struct Resolver::Shared {
   ForkDetector fork{};
   std::atomic<std::uint64_t> version = 0;  // Counts changes to any Host::found.
 
-  std::mutex mutex;  // Guards the hosts.
+  std::mutex mutex;  // Guards the rest.
   std::condition_variable changed;
   std::map<std::string, std::shared_ptr<Host>> hosts;
+  bool rests = false;
 };
 
 void Resolver::Shared::keep_looking_up(const HostPort& name, Host& host) {
@@ -60,7 +62,14 @@ void Resolver::Shared::keep_looking_up(const HostPort& name, Host& host) {
 
     std::unique_lock lock(mutex);
     if (host.wanted) publish(host, std::move(latest));
-    if (changed.wait_for(lock, delay, [&] { return !host.wanted; })) return;
+    const auto rest_ends = std::chrono::steady_clock::now() + delay * kIntervalsOfRest;
+    const auto is_unwanted = [&] { return !host.wanted; };
+    if (changed.wait_for(lock, delay, is_unwanted)) return;
+    // A brief failover ends before the wait does, and so costs a fleet no lookups.
+    while (!failed && rests &&
+           changed.wait_until(lock, rest_ends, [&] { return !rests || !host.wanted; })) {
+      if (changed.wait_for(lock, jittered(first_retry * 4 / 5), is_unwanted)) return;
+    }
   }
 }
 
@@ -109,6 +118,13 @@ void Resolver::set_names(std::vector<HostPort> names) {
     shared_->changed.notify_all();
   }
   take_news();
+}
+
+void Resolver::rest(bool rests) {
+  if (std::exchange(rests_, rests) == rests) return;
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->rests = rests;
+  shared_->changed.notify_all();
 }
 
 bool Resolver::poll() { return shared_->version != version_ && take_news(); }

@@ -38,6 +38,9 @@ class Resolver {
 
   // A host that was on the list before keeps its addresses.
   void set_names(std::vector<HostPort> names);
+  // While its owner has no use for news, a host that resolves is looked up 30 times as seldom. A
+  // lookup that is overdue follows within a sixteenth of the interval, if the rest stays over.
+  void rest(bool rests);
   // Takes in what the threads have found. True if that changed what the functions below return.
   // With no news it costs one atomic load.
   bool poll();
@@ -71,6 +74,7 @@ class Resolver {
   std::vector<HostPort> names_;
   std::vector<Found> found_;  // For each of names_.
   std::uint64_t version_ = 0;
+  bool rests_ = false;
   std::shared_ptr<Shared> shared_;
 };
 

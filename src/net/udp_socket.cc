@@ -48,7 +48,8 @@ std::vector<UdpSocket> UdpSocket::steered(const Address& local, std::size_t coun
       BPF_STMT(BPF_RET | BPF_A, 0),
   }};
   const sock_fprog program{steps.size(), steps.data()};
-  const int refused = set_option(sockets.front().fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program);
+  const int refused =
+      set_option(sockets.front().fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program);
   if (count > 1) require(refused, "steer datagrams among sockets");
   return sockets;
 }
@@ -102,19 +103,20 @@ void UdpSocket::report_unreachable() {
           "ask for ICMP errors");
 }
 
-void UdpSocket::send(const Address& to, ByteView datagram) const {
+bool UdpSocket::send(const Address& to, ByteView datagram) const {
   // A failure may be news of an earlier datagram, which is no reason to lose this one.
   for (int tries = 0; tries < 2; ++tries) {
-    if (::sendto(fd(), datagram.data(), datagram.size(), 0, to.raw(), to.size()) >= 0) return;
+    if (::sendto(fd(), datagram.data(), datagram.size(), 0, to.raw(), to.size()) >= 0) return true;
   }
-  if (errno != EAGAIN) return;
-  if (const std::optional other = stand_in()) {
-    ::sendto(other->fd(), datagram.data(), datagram.size(), 0, to.raw(), to.size());
-  }
+  if (errno != EAGAIN) return false;
+  const std::optional other = stand_in();
+  return other &&
+         ::sendto(other->fd(), datagram.data(), datagram.size(), 0, to.raw(), to.size()) >= 0;
 }
 
-// Sockets that share a port have a program that picks the receiver by its position. A stand-in comes
-// last, so no program picks it. Ours was bound alone, so a second server still cannot bind there.
+// Sockets that share a port have a program that picks the receiver by its position. A stand-in
+// comes last, so no program picks it. Ours was bound alone, so a second server still cannot bind
+// there.
 std::optional<UdpSocket> UdpSocket::stand_in() const {
   int shared = 0;
   socklen_t size = sizeof shared;

@@ -37,7 +37,8 @@ class UdpSocket {
   void accept_trains();       // Whole, where the kernel can; see Outbox, and Inbox::for_trains().
   void report_unreachable();  // Keep ICMP errors. The owner must then take them.
 
-  void send(const Address& to, ByteView datagram) const;
+  // False, with errno set, if this machine could not send it.
+  bool send(const Address& to, ByteView datagram) const;
   // A socket that sends from this one's address and port, and has an empty buffer. This one still
   // receives everything. Use it when this one's buffer is full, and close it at once.
   //

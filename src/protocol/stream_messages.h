@@ -26,7 +26,7 @@ struct PullId {
 
 // Every piece of an answer but its last is padded to this size, so that they leave as one train.
 inline constexpr std::size_t kFullPiece = kFullBatch - 16;
-inline constexpr std::size_t kPieceSize = 1320;  // The most, for a lone record.
+inline constexpr std::size_t kPieceSize = 1320;   // The most, for a lone record.
 inline constexpr std::uint32_t kMaxPieces = 256;  // In the answer to one pull.
 inline constexpr std::chrono::milliseconds kLongestPullWait{5000};
 

@@ -63,7 +63,8 @@ Gate::Opened Gate::open(ByteView datagram, ByteView source, Instant now, Bytes& 
   if (!prefix) return Dropped{Drop::kMalformed};
   // Our file is an old copy. A rejection would blame the clients that have the right key.
   if (oldest_key_ > keyring_.keys.back().epoch) return Dropped{Drop::kUnknownEpoch};
-  const bool is_reflected = carries(prefix->kind, Kind::kToClient) || prefix->kind == Kind::kWelcome;
+  const bool is_reflected =
+      carries(prefix->kind, Kind::kToClient) || prefix->kind == Kind::kWelcome;
   if (is_reflected && prefix->version == kPiecesVersion) return Dropped{Drop::kMisdirected};
   if (prefix->version != kVersion) return rejector_.reject(datagram, Drop::kOtherVersion, now);
   if (carries(prefix->kind, Kind::kFromClient)) return on_messages(datagram, source, now, plain);
@@ -113,7 +114,8 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, ByteView host, I
   const Grant grant{id, connection_key(connection_root(*cluster, caller).value(), caller, source)};
   hello_reply_.clear();
   seal_with(welcome_key(principal, *agreed, client),
-            prefix_for(hello.prefix.id, Kind::kWelcome, hello.prefix.id), bytes_of(grant), hello_reply_);
+            prefix_for(hello.prefix.id, Kind::kWelcome, hello.prefix.id), bytes_of(grant),
+            hello_reply_);
   return HelloReply{hello_reply_};
 }
 
@@ -181,7 +183,8 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
     const nopaxos::ConnectionId id = caller.connection;
     connection = &table_.add(id);
     // A frontend of an earlier release may have welcomed it.
-    watchword_.in_ids &= id.high == nopaxos::kReadOnlyConnection || id == with_watchword(id, watchword_);
+    watchword_.in_ids &=
+        id.high == nopaxos::kReadOnlyConnection || id == with_watchword(id, watchword_);
   }
   connection->window.record(header->counter);
   table_.note_heard(*connection, now);

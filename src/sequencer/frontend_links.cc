@@ -79,7 +79,8 @@ void FrontendLinks::deliver(const Certificate& certificate, ByteView outputs) {
 void FrontendLinks::add_output(FrontendId to, ByteView encoded) {
   if (to.value >= kMaxFrontends) return;
   Bytes& outputs = links_[to.value].outputs;
-  const std::size_t room = group_.has_changed() ? wire::kFullMessage - kAnswersHeader : kFullOutputs;
+  const std::size_t room =
+      group_.has_changed() ? wire::kFullMessage - kAnswersHeader : kFullOutputs;
   if (!outputs.empty() && outputs.size() + slot_.size() + encoded.size() > room) send_answers(to);
   outputs.append(slot_).append(encoded);
   note_news(to);

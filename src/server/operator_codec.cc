@@ -37,9 +37,10 @@ void leave_out_statistics(Report& report) {
 
 // The order itself lies in the datagram's padding. Before it comes an Inquire in the encoding of
 // release 0.2.0: its number, and four empty fields.
-seal::Datagrams seal_order(seal::PeerChannel& channel, nopaxos::Node to, const Numbered<Order>& order,
-                Bytes& out) {
-  return channel.seal(to, wire::encode(order.number) + Bytes(4, '\0'), out, wire::protobuf::encode(order));
+seal::Datagrams seal_order(seal::PeerChannel& channel, nopaxos::Node to,
+                           const Numbered<Order>& order, Bytes& out) {
+  return channel.seal(to, wire::encode(order.number) + Bytes(4, '\0'), out,
+                      wire::protobuf::encode(order));
 }
 
 std::optional<Numbered<Order>> decode_order(const seal::FromPeer& order) {

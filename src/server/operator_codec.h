@@ -9,8 +9,8 @@
 namespace tidelock::server {
 
 // Appends the datagrams to `out`.
-seal::Datagrams seal_order(seal::PeerChannel& channel, nopaxos::Node to, const Numbered<Order>& order,
-                Bytes& out);
+seal::Datagrams seal_order(seal::PeerChannel& channel, nopaxos::Node to,
+                           const Numbered<Order>& order, Bytes& out);
 // An order of a later release is read as an Inquire. Returns nothing for a malformed one, or for
 // one of release 0.2.0, which has no extension.
 [[nodiscard]] std::optional<Numbered<Order>> decode_order(const seal::FromPeer& order);

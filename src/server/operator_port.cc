@@ -78,9 +78,10 @@ void OperatorPort::drain(Handler handle) {
   outbox_.flush();
   Bytes plain;
   intake_.drain(socket_, kMaxDrained, [&](const net::Datagram& datagram, Instant now) {
-    std::visit(Overloaded{on_peer, [](seal::Incomplete) {}, [&](const seal::Dropped& dropped) { drops_.count(dropped.why); },
-                          on_complaint},
-               channel_.open(datagram.bytes, now, plain));
+    std::visit(
+        Overloaded{on_peer, [](seal::Incomplete) {},
+                   [&](const seal::Dropped& dropped) { drops_.count(dropped.why); }, on_complaint},
+        channel_.open(datagram.bytes, now, plain));
   });
 }
 

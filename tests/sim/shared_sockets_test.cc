@@ -285,8 +285,8 @@ TEST(OverloadedFrontend, KeepsHoldersSafeAndLeaseTimeRunningAndRecovers) {
   }
 }
 
-// About a third of all seeds miss this bound, by the known issue of the next test. So one seed would
-// pass or fail with any change of timing.
+// About a third of all seeds miss this bound, by the known issue of the next test. So one seed
+// would pass or fail with any change of timing.
 TEST(OverloadedFrontend, LeavesNoSlowRetriesBehindAtTwoOfTheFirstSixSeeds) {
   int met = 0;
   for (std::uint64_t seed = 0; seed < 6 && met < 2; ++seed) {

@@ -6,7 +6,8 @@ namespace {
 
 using namespace nopaxos;
 
-// A message in two pieces is lost twice as often, so only one that holds a large item may need them.
+// A message in two pieces is lost twice as often, so only one that holds a large item may need
+// them.
 TEST(SmallMtu, ACrowdOfOrdinaryCallsNeedsNoPiecesThroughLossAndFailovers) {
   Cluster cluster({.proxies = 2});
   cluster.world().network.set_weather({.loss = 0.01});
@@ -14,7 +15,8 @@ TEST(SmallMtu, ACrowdOfOrdinaryCallsNeedsNoPiecesThroughLossAndFailovers) {
   const Trap& too_long = cluster.trap(Filter{[&](const Packet& packet) {
                                         largest = std::max(largest, packet.bytes->size());
                                         return true;
-                                      }} && too_long_for_a_small_mtu());
+                                      }} &&
+                                      too_long_for_a_small_mtu());
   std::vector<ClientHost*> clients;
   for (int i = 0; i < 10; ++i) clients.push_back(&cluster.add_client());
   for (int round = 0; round < 3; ++round) {

@@ -22,6 +22,7 @@ using Texts = std::vector<std::string>;
 struct Dns {
   std::vector<Address> look_up(const HostPort& name) {
     std::unique_lock lock(mutex);
+    ++lookups;
     ended.wait(lock, [&] { return name.host() != "hung" || test_is_over; });
     std::vector<Address> found;
     for (const std::string& ip : records[name.host()]) found.push_back(Address::resolve(ip + ":0"));
@@ -33,6 +34,7 @@ struct Dns {
   std::condition_variable ended;
   std::map<std::string, Texts> records;
   bool test_is_over = false;
+  std::atomic<int> lookups = 0;
 };
 
 class Resolving : public testing::Test {
@@ -92,6 +94,22 @@ TEST_F(Resolving, ANameGivesAllItsAddressesWhileAnotherHangsAndAThirdIsMissing) 
   EXPECT_TRUE(comes_to({"10.0.0.1:1", "10.0.0.2:1", "10.0.0.1:2", "10.0.0.2:2"}));
   EXPECT_TRUE(eventually([&] { return resolver->failures() == Texts{"no record of missing"}; }));
   EXPECT_THAT(resolver->addresses(1), IsEmpty());
+}
+
+TEST_F(Resolving, ARestingResolverAsksSeldomAndCatchesUpWhenItIsNeeded) {
+  record("server", {"10.0.0.1"});
+  follow({"server:1"});
+  resolver->rest(true);
+  ASSERT_TRUE(comes_to({"10.0.0.1:1"}));
+  const Instant began = now();
+  const int before = dns->lookups;
+  std::this_thread::sleep_for(300ms);
+  const int lookups = dns->lookups - before;
+  EXPECT_LE(lookups, 1 + (now() - began) / (30 * 12ms));
+
+  record("server", {"10.0.0.2"});
+  resolver->rest(false);
+  EXPECT_TRUE(comes_to({"10.0.0.2:1"}));
 }
 
 TEST_F(Resolving, ANameIsFollowedAsItAppearsAndMovesAndIsKeptWhenItGoes) {

@@ -20,7 +20,9 @@ Bytes text_of(std::size_t size) {
   return text.substr(0, size);
 }
 
-std::vector<Bytes> owned(const Datagrams& datagrams) { return {datagrams.begin(), datagrams.end()}; }
+std::vector<Bytes> owned(const Datagrams& datagrams) {
+  return {datagrams.begin(), datagrams.end()};
+}
 
 struct PeerPieces : testing::Test {
   PeerPieces() {

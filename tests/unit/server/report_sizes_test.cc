@@ -121,7 +121,8 @@ TEST(ReportSizes, AnAcceptedLossWithTheLongestMemberListFits) {
   }
   seal::PeerChannel channel(seal::Keyring::generate(), std::nullopt);
   Bytes datagram;
-  EXPECT_LE(seal_order(channel, nopaxos::replica_node(0), order, datagram).back().size(), wire::kMaxDatagram);
+  EXPECT_LE(seal_order(channel, nopaxos::replica_node(0), order, datagram).back().size(),
+            wire::kMaxDatagram);
 }
 
 TEST(ReportSizes, APieceOfATailOrOfTheHoldsFits) {
@@ -134,7 +135,8 @@ TEST(ReportSizes, APieceOfATailOrOfTheHoldsFits) {
   seal::PeerChannel channel(seal::Keyring::generate(), std::nullopt);
   Bytes datagram;
   const Numbered<Order> order{{kLargeCount}, give, challenge};
-  EXPECT_LE(seal_order(channel, nopaxos::replica_node(0), order, datagram).back().size(), wire::kMaxDatagram);
+  EXPECT_LE(seal_order(channel, nopaxos::replica_node(0), order, datagram).back().size(),
+            wire::kMaxDatagram);
   EXPECT_LT(wire::protobuf::encode(Numbered<Report>{{kLargeCount}, piece, challenge}).size() + 2,
             wire::kMaxMessage);
 }

@@ -23,8 +23,10 @@ Bytes with_cookie(const seal::Cookie& cookie) {
 }
 
 TEST(Shedding, TheKernelDropsJustWhatMayWait) {
-  const std::set<Bytes> shed{with_counter(seal::kClientVersionTag + 2), with_cookie({}), with_counter(seal::kPiecesTag + 2, seal::Piece::kFirst)};
-  const std::set<Bytes> kept{with_counter(seal::kClientVersionTag + 1), with_cookie({1}), with_counter(seal::kPiecesTag + 1, seal::Piece::kSecond)};
+  const std::set<Bytes> shed{with_counter(seal::kClientVersionTag + 2), with_cookie({}),
+                             with_counter(seal::kPiecesTag + 2, seal::Piece::kFirst)};
+  const std::set<Bytes> kept{with_counter(seal::kClientVersionTag + 1), with_cookie({1}),
+                             with_counter(seal::kPiecesTag + 1, seal::Piece::kSecond)};
   net::UdpSocket socket(net::Address::resolve("127.0.0.1:0"));
   net::Inbox inbox;
   const auto receive = [&](std::size_t count) {

@@ -37,8 +37,7 @@ std::vector<net::Address> ClientSocket::addresses_of_family(bool ipv6) const {
   return addresses;
 }
 
-bool ClientSocket::poll(bool is_routed, Instant now) {
-  resolver_.rest(is_routed && heard_at_ > now - kRouteLasts);
+bool ClientSocket::poll() {
   if (!resolver_.poll()) return std::exchange(has_new_family_, false);
   const std::vector<net::Address> before = std::exchange(destinations_, resolver_.all_addresses());
   // The socket was opened before the names showed which family they have.

@@ -23,9 +23,12 @@ class ClientSocket {
   ClientSocket(const config::Config& config, const Sources& sources, net::Poller& poller,
                net::Waker& waker);
 
-  // True if frontends() has changed. It never waits for a name server. A client that `is_routed`
-  // hears of the frontends from the cluster, so its names are seldom looked up while that lasts.
-  bool poll(bool is_routed, Instant now);
+  // True if frontends() has changed. It never waits for a name server.
+  bool poll();
+  // A routed client hears of the frontends from the cluster, so its names are seldom looked up.
+  void note_route(bool is_routed, Instant now) {
+    resolver_.rest(is_routed && heard_at_ > now - kRouteLasts);
+  }
 
   // A load balancer keeps a source port with one backend, even a dead one. So after a silence the
   // client probes from a spare port, and moves there if only that one is answered. Every second

@@ -171,11 +171,10 @@ Instant Engine::step() {
     std::ignore = run_some_jobs(now);
     run_timed_jobs(now, now);
     client::Connection& connection = connection_.connection();
-    if (socket_.poll(connection.frontends().has_route() && !connection.is_searching(), now)) {
-      connection.set_known_frontends(socket_.frontends());
-    }
+    if (socket_.poll()) connection.set_known_frontends(socket_.frontends());
     const Instant give_up_at = give_up_if_rejected(now);
     const Instant advance_at = connection_.advance(now);
+    socket_.note_route(connection.frontends().has_route() && !connection.is_searching(), now);
     const Instant job_at = timed_jobs_.empty() ? kNever : timed_jobs_.begin()->first;
     return plan_next_step(std::min({give_up_at, advance_at, job_at, wind_down(now)}), now);
   });

@@ -114,7 +114,7 @@ class Player : private Link {
     const auto id = std::make_shared<CallId>();
     const leases::Request read = leases::Get{Bytes(args.number("size"), 'n')};
     *id = connection_.value().call(
-        args.number("write") == 1 ? leases::Write{} : read, now_,
+        args.number("write") == 1 ? leases::Write{.operation = leases::Resolve{}} : read, now_,
         [this, id](auto&&, auto) { output(fmt::format("answered call={}", id->value)); },
         static_cast<Priority>(args.number("urgent")));
   }

@@ -107,6 +107,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 - [small-mtus](small-mtus.md): every datagram fits an MTU of 1,280, a long message is two sealed pieces, and what that costs.
 - [dead-peers](dead-peers.md): datagrams that wait for ARP fill a send buffer, so a stand-in on the same port sends the rest.
+- [both-families](both-families.md): a client probes the other family of a name, and asks DNS seldom while the cluster routes it.
 - [overload](overload.md): what fed on itself when the load was too much, and what stopped it.
 - [overload-ends-by-itself](overload-ends-by-itself.md): windows for shared connections, shedding at the socket, stale requests, and appointments for hellos.
 - [backlogs](backlogs.md): a backlog stays in its client during an outage, and leaves in steps; what is left of the herd, the burst and the zone.

@@ -59,7 +59,10 @@ class FloodConnection {
 
  private:
   void receive(ByteView datagram) {
-    if (Bytes hello; channel_.answer_challenge(datagram, hello)) return socket_.send(to_, hello);
+    if (Bytes hello; channel_.answer_challenge(datagram, hello)) {
+      socket_.send(to_, hello);
+      return;
+    }
     Bytes plain;
     const auto messages = channel_.open(datagram, plain);
     if (!messages) return;

@@ -1,6 +1,6 @@
 """P5b. Two followers' machines are off, on the other servers' subnet, and the servers have the socket buffers of a stock
-kernel. Datagrams for those machines wait for ARP, here for 30 s instead of 3. Every call must still be answered, and
-`status` must hear every server that runs. usage: dead_machines.py [ipv6]"""
+kernel. Datagrams for those machines wait for ARP: here for 30 s instead of 3, and as many as for ten machines. Every call
+must still be answered, and `status` must hear every server that runs. usage: dead_machines.py [ipv6]"""
 import asyncio
 import os
 import signal
@@ -40,8 +40,9 @@ for index, pid in dead.items():
     shell(f"ip link set port{10 + index} down")
 for machine in cluster.machines.values():
     machine.shell(f"echo 10000 > /proc/sys/net/{FAMILY}/neigh/eth0/retrans_time_ms")
+    machine.shell(f"echo 1000000 > /proc/sys/net/{FAMILY}/neigh/eth0/unres_qlen_bytes")
     for index in dead:  # As happens by itself within a minute.
-        machine.shell(f"ip neigh flush {cluster.machines['replica', index].host.strip('[]')}")
+        machine.shell(f"ip -{FAMILY[-1]} neigh flush {cluster.machines['replica', index].host.strip('[]')}")
 
 
 async def work():

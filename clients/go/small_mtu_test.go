@@ -24,13 +24,18 @@ func TestACrowdOfCallsAndTheLongestAnswersPassAnMTUOf1280(t *testing.T) {
 	crowd.Wait()
 	equal(t, failures, make([]error, len(failures)))
 
-	// An answer with all the holders that fit, and its certificate, needs two datagrams.
-	shared := long
-	shared.Limit = Shared
-	for i := 0; i < 80; i++ {
-		must(c.Acquire(ctx, t.Name(), shared))
+	// At some of these sizes, the holders that fit an answer and its certificate need two datagrams.
+	var holders [6]*Client
+	for i := range holders {
+		holders[i] = connect(t, patient(t))
 	}
-	equal(t, len(must(c.Get(ctx, t.Name())).Holders) > 10, true)
+	for size := 156; size <= 256; size += 4 {
+		name := fmt.Sprint(t.Name(), size)
+		for _, holder := range holders {
+			must(holder.TryAcquire(ctx, name, Options{TTL: long.TTL, Limit: Shared, Value: strings.Repeat("v", size)}))
+		}
+		equal(t, len(must(c.Get(ctx, name)).Holders[2].Value), size)
+	}
 	equal(t, relay.answerPieces.Load() > 0, true)
 	equal(t, relay.tooLong.Load(), int64(0))
 }

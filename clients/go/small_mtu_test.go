@@ -34,7 +34,7 @@ func TestACrowdOfCallsAndTheLongestAnswersPassAnMTUOf1280(t *testing.T) {
 		for _, holder := range holders {
 			must(holder.TryAcquire(ctx, name, Options{TTL: long.TTL, Limit: Shared, Value: strings.Repeat("v", size)}))
 		}
-		equal(t, len(must(c.Get(ctx, name)).Holders[2].Value), size)
+		equal(t, len(must(c.Get(ctx, name)).Holders[0].Value), size)
 	}
 	equal(t, relay.answerPieces.Load() > 0, true)
 	equal(t, relay.tooLong.Load(), int64(0))

@@ -4,6 +4,7 @@
 
 #include "sim/cluster.h"
 #include "sim/onlooker.h"
+#include "sim/record_users.h"
 #include "sim/subscriber.h"
 
 namespace tidelock::sim {
@@ -14,6 +15,8 @@ class Workload {
   explicit Workload(Cluster& cluster);
   Workload(const Workload&) = delete;
 
+  // A story that depends on the size of its snapshots goes without.
+  void use_records() { records_.emplace(world_, *clients_.back()); }
   // No new calls, and no more renewals.
   void stop();
   [[nodiscard]] bool all_calls_ended() const;
@@ -47,6 +50,7 @@ class Workload {
   std::vector<CallPtr> campaigns_;
   std::deque<Onlooker> onlookers_;
   std::optional<Subscriber> subscriber_;
+  std::optional<RecordUsers> records_;
   bool stopped_ = false;
 };
 

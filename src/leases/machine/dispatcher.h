@@ -60,6 +60,7 @@ class Dispatcher {
   }
   void write(const ShortWrite& write, const Account& account, Client& client);
   void span_lanes(const Write& write, const Account& account, Client& client);
+  void store(const Write& write, Client& client, const Result& result);  // It used no lane.
   // It must be valid. The two rows are guesses, or null.
   void keep_alive(const KeepAlive& request, const Policy& policy, const Client* client,
                   const SeatGroup* group);

@@ -118,6 +118,7 @@ void save(Bytes& out, State& state) {
     wire::put(out, side.rows().shape());
     return true;
   });
+  state.records.save_shapes(out);
   if (state.registrar.ended_ttl() == Millis{}) return;
   wire::put(out, RecordKind::kEndedTtl);
   wire::put(out, state.registrar.ended_ttl());
@@ -172,6 +173,7 @@ SnapshotWriter::SnapshotWriter(State& state)
   state_.receipts.forgotten().begin_snapshot(saved_);
   state_.groups.rows().begin_snapshot(saved_);
   each_side_rows(state_, [&](auto& rows) { rows.begin_snapshot(saved_); });
+  state_.records.begin_snapshot(saved_);
 }
 
 SnapshotWriter::~SnapshotWriter() {
@@ -181,6 +183,7 @@ SnapshotWriter::~SnapshotWriter() {
   state_.receipts.forgotten().end_snapshot();
   state_.groups.rows().end_snapshot();
   each_side_rows(state_, [](auto& rows) { rows.end_snapshot(); });
+  state_.records.end_snapshot();
 }
 
 void SnapshotWriter::set_aside() {
@@ -228,7 +231,8 @@ bool SnapshotWriter::write(Bytes& out) {
       continue_history() && home_.continue_bounds(kPiece) &&
       state_.receipts.rows().continue_snapshot() &&
       state_.receipts.forgotten().continue_snapshot() && state_.groups.rows().continue_snapshot() &&
-      state_.each_side_table([](auto& side) { return side.rows().continue_snapshot(); });
+      state_.each_side_table([](auto& side) { return side.rows().continue_snapshot(); }) &&
+      state_.records.continue_snapshot();
   give_saved();
   return done;
 }
@@ -325,7 +329,8 @@ bool SnapshotReader::finish() {
     return lane.bounds_read == runs_of(lane.shape);
   };
   if (malformed_ || !unread_.empty() || !header_ || state_.history.newest() != header_->newest ||
-      !std::ranges::all_of(lanes_, has_bounds) || !state_.principals.rows().finish_restore()) {
+      !std::ranges::all_of(lanes_, has_bounds) || !state_.principals.rows().finish_restore() ||
+      !state_.records.finish_restore(header_->revision)) {
     return false;
   }
   if (skims_) {
@@ -366,6 +371,9 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   if (kind == RecordKind::kGroupShape) return read_group_shape(in);
   if (kind == RecordKind::kWitness) return read_witness(in);
   if (kind == RecordKind::kSideShape) return read_side_shape(in);
+  if (kind == RecordKind::kRecordStore) {  // A skim keeps these, for a successor.
+    return state_.config.version >= nopaxos::kVersion4 && state_.records.restore(in);
+  }
   Position position = 0;
   wire::get(in, position);
   if (kind == RecordKind::kSideRow) return read_side_row(position, in);
@@ -617,7 +625,11 @@ std::uint64_t fingerprint_of(State& state, ChooseRows choose) {
   print.each_chosen(lead(history.newest(), history.forgotten()), [&](std::size_t age) {
     print.include(history, Revision{history.newest().value - age});
   });
-  return print.sum() + fingerprint_of(state.claims, choose);
+  const std::uint64_t of_records = state.records.fingerprint([&](std::size_t size) {
+    const auto [first, end] = choose(size);
+    return std::pair(first, end);
+  });
+  return print.sum() + of_records + fingerprint_of(state.claims, choose);
 }
 
 std::uint64_t fingerprint_of(State& state) {

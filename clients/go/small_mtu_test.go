@@ -24,18 +24,15 @@ func TestACrowdOfCallsAndTheLongestAnswersPassAnMTUOf1280(t *testing.T) {
 	crowd.Wait()
 	equal(t, failures, make([]error, len(failures)))
 
-	// At some of these sizes, the holders that fit an answer and its certificate need two datagrams.
-	var holders [6]*Client
-	for i := range holders {
-		holders[i] = connect(t, patient(t))
+	// One such name, with the names before and after it, needs two datagrams.
+	prefix, found := t.Name()+"-long/", 0
+	for i := 0; i < 20; i++ {
+		name := (fmt.Sprint(prefix, i) + strings.Repeat("n", 255))[:255]
+		must(c.TryAcquire(ctx, name, Options{TTL: long.TTL, Value: strings.Repeat("v", 256)}))
+		must(c.Cordon(ctx, name, strings.Repeat("r", 128)))
 	}
-	for size := 156; size <= 256; size += 4 {
-		name := fmt.Sprint(t.Name(), size)
-		for _, holder := range holders {
-			must(holder.TryAcquire(ctx, name, Options{TTL: long.TTL, Limit: Shared, Value: strings.Repeat("v", size)}))
-		}
-		equal(t, len(must(c.Get(ctx, name)).Holders[0].Value), size)
-	}
+	failsAs(t, c.Scan(ctx, prefix, func(NameInfo) bool { found++; return true }), nil)
+	equal(t, found, 20)
 	equal(t, relay.answerPieces.Load() > 0, true)
 	equal(t, relay.tooLong.Load(), int64(0))
 }

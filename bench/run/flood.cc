@@ -59,7 +59,10 @@ class FloodConnection {
 
  private:
   void receive(ByteView datagram) {
-    if (Bytes hello; channel_.answer_challenge(datagram, hello)) return socket_.send(to_, hello);
+    if (Bytes hello; channel_.answer_challenge(datagram, hello)) {
+      socket_.send(to_, hello);
+      return;
+    }
     Bytes plain;
     const auto messages = channel_.open(datagram, plain);
     if (!messages) return;
@@ -78,8 +81,7 @@ class FloodConnection {
 
   void send_calls() {
     sealed_.clear();
-    channel_.seal(calls_, sealed_);
-    socket_.send(to_, sealed_);
+    for (const ByteView datagram : channel_.seal(calls_, sealed_)) socket_.send(to_, datagram);
     calls_.clear();
   }
 

@@ -8,10 +8,11 @@ import (
 	"tidelock/internal/seal"
 )
 
-const receiveBuffer = 2 << 20 // For the answers to a whole stream. The system may give less.
+const socketBuffers = 2 << 20 // For a whole stream of calls, and their answers. The system may give less.
 
 func (c *connection) keepReceiving(socket *net.UDPConn) {
-	_ = socket.SetReadBuffer(receiveBuffer)
+	_ = socket.SetReadBuffer(socketBuffers)
+	_ = socket.SetWriteBuffer(socketBuffers)
 	for buffer := make([]byte, seal.MaxDatagram); ; {
 		size, from, err := socket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
@@ -32,8 +33,9 @@ func (c *connection) receive(socket *net.UDPConn, from netip.AddrPort, datagram 
 		return
 	}
 	c.stopProbing()
+	c.refused = nil
 	if hello := c.channel.AnswerChallenge(datagram); hello != nil {
-		_, _ = c.socket.WriteToUDPAddrPort(hello, from)
+		c.write(hello, from)
 		return
 	}
 	now, source := c.now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
@@ -45,7 +47,7 @@ func (c *connection) receive(socket *net.UDPConn, from netip.AddrPort, datagram 
 	}
 	wantedHello := c.channel.WantsHello()
 	if messages := c.channel.Open(datagram); messages != nil {
-		c.moves = 0
+		c.moves, c.heardAt = 0, now
 		c.dispatcher.receive(messages, source, now)
 	} else if wantedHello && !c.channel.WantsHello() {
 		c.dispatcher.startOverAt(longAgo)

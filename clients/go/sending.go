@@ -82,10 +82,15 @@ func (c *connection) sendDatagram(to netip.AddrPort, messages []byte) {
 		c.seekWorkingPort(to, c.now)
 	}
 	if c.channel.WantsHello() {
-		_, _ = c.socket.WriteToUDPAddrPort(c.channel.Hello(), to)
+		c.write(c.channel.Hello(), to)
 	}
 	if c.channel.Ready() {
 		c.channel.MarkNext(c.dispatcher.urgentCalls > 0)
-		_, _ = c.socket.WriteToUDPAddrPort(c.channel.Seal(messages), to)
+		if c.dispatcher.searchingSince != never {
+			c.channel.DoubtFrontend()
+		}
+		for _, datagram := range c.channel.Seal(messages) {
+			c.write(datagram, to)
+		}
 	}
 }

@@ -8,9 +8,10 @@
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr std::size_t kMaxOutputs = wire::kMaxMessage - kAnswersHeader;
+// With the usual three votes, an Answers then fits one datagram.
+constexpr std::size_t kFullOutputs = wire::kFullMessage - 144;
 constexpr std::size_t kSlotOutputHeader = 40;
-static_assert(kSlotOutputHeader + kMaxOutputBody <= kMaxOutputs);
+static_assert(kSlotOutputHeader + kMaxOutputBody <= wire::kMaxMessage - kAnswersHeader);
 
 // Empty Forwards arrive even while nothing is answered. The later receipts make up for any dropped.
 constexpr std::size_t kMaxReceipts = 1 << 16;
@@ -90,7 +91,8 @@ void FrontendLinks::add_output(FrontendId to, const Output& output, ByteView enc
     if (link.compact) return link.ticketed.put(link.outputs, {certificate_.slot, ticket, output});
     link.outputs.append(slot_).append(encoded);
   };
-  const std::size_t room = kMaxOutputs;
+  const std::size_t room =
+      group_.has_changed() ? wire::kFullMessage - kAnswersHeader : kFullOutputs;
   const std::size_t before = link.outputs.size();
   put();
   if (before > 0 && link.outputs.size() + (link.compact ? kMoreInCompactAnswers : 0) > room) {

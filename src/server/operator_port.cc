@@ -31,13 +31,13 @@ OperatorPort::OperatorPort(const config::Config& config, const seal::KeyringWatc
       intake_(std::move(intake)),
       keys_(keys),
       channel_(keys_.key(), std::nullopt) {
-  socket_.enlarge_buffers();  // What is sent to a dead machine on our subnet waits 3 s for ARP.
+  socket_.enlarge_buffers();
 }
 
 bool OperatorPort::renew_socket_if_unfit() {
   addresses_.poll();
   const net::Address wildcard = addresses_.wildcard();
-  if (wildcard.is_ipv6() == socket_.address().is_ipv6() && !socket_.is_clogged()) return false;
+  if (wildcard.is_ipv6() == socket_.address().is_ipv6()) return false;
   try {
     net::UdpSocket fresh(wildcard);
     fresh.enlarge_buffers();
@@ -54,9 +54,10 @@ void OperatorPort::send(nopaxos::Node to, Numbered<Order> order) {
   addresses_.poll();
   const net::Address* address = addresses_.find(member_at(to));
   if (address == nullptr) return;
-  Bytes datagram;
-  seal_order(channel_, to, order, datagram);
-  outbox_.add(*address, datagram);
+  Bytes sealed;
+  for (const ByteView datagram : seal_order(channel_, to, order, sealed)) {
+    outbox_.add(*address, datagram);
+  }
   outbox_.flush();
 }
 
@@ -77,9 +78,10 @@ void OperatorPort::drain(Handler handle) {
   outbox_.flush();
   Bytes plain;
   intake_.drain(socket_, kMaxDrained, [&](const net::Datagram& datagram, Instant now) {
-    std::visit(Overloaded{on_peer, [&](const seal::Dropped& dropped) { drops_.count(dropped.why); },
-                          on_complaint},
-               channel_.open(datagram.bytes, now, plain));
+    std::visit(
+        Overloaded{on_peer, [](seal::Incomplete) {},
+                   [&](const seal::Dropped& dropped) { drops_.count(dropped.why); }, on_complaint},
+        channel_.open(datagram.bytes, now, plain));
   });
 }
 

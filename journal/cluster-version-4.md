@@ -21,7 +21,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 On separate machines the sequencer's link was the limit. It carried 520 bytes for each operation of `region`: five copies of each stamp, the results,
 and the proxies' calls and answers. A slot held 25 requests, and every loop pays for each slot. The aim was 220 bytes, and a third off each loop.
 
-**The aim of 220 bytes is missed.** The link now carries 364, and [its table](#what-the-link-carries) says where the rest is. **The loops have not been timed.**
+**The aim of 220 bytes is missed.** The link carried 364 with compact batches, and about 300 with [the proxies' messages](#the-proxies-link). [Its table](#what-the-link-carries) says where the rest is. The loops have since been [profiled](cpu-outside-execution.md).
 
 ## The traffic
 
@@ -139,14 +139,32 @@ Slots are fuller at the full rate.
 | **all** | **521** | **364** | **621** | **490** |
 | datagrams | 0.44 | 0.34 | 0.53 | 0.46 |
 
-What is left, estimated from those figures for `region`:
+## The proxies' link
 
-| step | leaves |
+A `CompactForward` holds a compact batch with no clock. A `CompactAnswers` names each call by a ticket, which is its number among those that the frontend has forwarded with that priority.
+These runs were counted in the same way, on a busier machine, before [datagrams became smaller](small-mtus.md). `region` ran twice with the compact messages.
+
+| | `region`: plain | compact | `region-churn`: plain | compact |
+|---|---|---|---|---|
+| from the proxies | 72 | 47, 47 | 79 | 60 |
+| to them | 51 | 22, 22 | 66 | 39 |
+| with the replicas, which did not change | 230 | 227, 225 | 315 | 320 |
+| **all** | **352** | **297, 295** | **461** | **419** |
+| datagrams | 0.30 | 0.26, 0.26 | 0.38 | 0.36 |
+
+| how an answer names its call | verdict |
 |---|---|
-| A `Forward` holds a compact batch with no clock, and an `Answers` names a call by its `Forward` and place. A bit in the `HeartbeatReply` turns that on. | 305 |
-| Three copies of a stamp, of which two are passed on | 220 |
+| Each connection once in a datagram, as in a batch | Not built. It saves nothing for a client that has its own connection. |
+| A part of the connection's id | No. A clash would give one client another's grant. |
+| Its place, carried through the queue, the batch and the read path | Not built. It touches every path of the sequencer. |
+| **A ticket, from a table that may forget** | Chosen. A row states what one incarnation of a frontend said of its own call, which stays true. Without a row, the answer names its call in full. |
 
-So no encoding reaches 220 with five copies: the stamps alone take nearly that. The first step also moves no work off the sequencer, which must still sort reads from writes.
+A frontend inside the stamping sequencer has no link, and keeps the plain messages. For the others the sequencer decodes each request once more, which was not timed.
+
+**A wrong guess:** that a ticket is of no use once its `Forward` is finished. That news can overtake the answers, and each such call then waited for another round. Two floods of the simulated fleet, whose network has jitter, caught it.
+A frontend now keeps its last 1,024 spent tickets of each priority.
+
+No encoding reaches 220 with five copies, since the stamps alone take nearly that. Three copies, of which two are passed on, would leave about 215 (estimated). They are not built: a lost copy would then cost two replicas their stamp.
 
 ## What is not known
 

@@ -1,6 +1,6 @@
 # The cores outside execution
 
-**On `region-churn` the frontends take a sixth fewer cores, and the replicas' loops a ninth fewer.** No stage is near its roofline yet, and most of what is left is the kernel.
+**On `region-churn` the replicas' loops take a tenth fewer cores, and the frontends up to a sixth fewer.** No stage is near its roofline yet, and most of what is left is the kernel.
 
 ## The problem
 
@@ -80,6 +80,28 @@ f495e94c and 809920c6 ran in turn, three times each, on 32 quiet cores. Each run
 | | after | 0.09, 0.10, 0.10 | 0.26, 0.25, 0.29 | | 0.87, 0.83, 0.94 | 2.1, 1.8, 1.9 |
 
 The largest replica had 1,780 to 1,790 MB before and 1,800 to 1,830 after. No run had a wrong answer.
+
+## How full a thread should be
+
+Those runs filled threads to 80%. `peak-loss` then kept changing between four threads and more, and its p99 was higher in each pair. So we ran 80% and 72% beside 923225e2, which has lanes and whole frontends, on another such machine.
+Its host took time from the first round, and more from the new servers' runs than from the old ones'. The old servers ran `peak-loss` twice in each round.
+
+| | | frontends, cores | p50, ms | p99, ms |
+|---|---|---|---|---|
+| `peak-loss` | before | 5.8, 5.1; 5.1, 5.1; 5.1, 5.1 | 2.15, 1.29; 1.05, 1.13; 1.02, 1.07 | 70, 4.1; 2.5, 2.8; 2.3, 2.5 |
+| | 80% | 4.8, 5.4, 4.7 | 1.16, 1.25, 1.06 | 2.7, 3.9, 46 |
+| | **72%** | 5.1, 5.1, 5.2 | 1.12, 1.10, 1.19 | 2.8, 2.7, 3.6 |
+| on 16 cores | before | 5.0 in all | 2.18, 1.64; 1.20, 1.27; 1.28, 1.29 | 8.5, 6.8; 4.1, 3.8; 4.2, 3.7 |
+| | 80% | 4.4, 4.3, 4.3 | 1.59, 1.57, 1.22 | 7.3, 4.6, 4.0 |
+| | **72%** | 4.7, 5.0, 4.1 | 1.50, 1.64, 1.24 | 5.9, 5.4, 4.2 |
+| `region-churn`, in a backlog | before | 3.1, 4.1, 4.1 | | |
+| | 80% | 3.3, 3.7, 3.9 | | |
+| | **72%** | 4.1, 4.1, 4.0 | | |
+
+**We kept 72%,** at which the number of threads is steady. Its latencies lie within the old servers' range, but above their best runs, so a loss of a few percent is not ruled out.
+It also gives back some of the frontends' gain: `region-churn` at 0.75 was not run again, and in a backlog there is none. Sharing should matter most where two frontends no longer fit one thread, near two million a second, which execution cannot yet reach.
+
+In that backlog the busiest execution thread was 91 to 96% busy, and the busiest loop 50 to 55%. The five loops took 1.84 to 1.96 cores before, and 1.71 to 1.78 after.
 
 ## Not built
 

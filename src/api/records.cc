@@ -112,6 +112,23 @@ client::RecordPort api::record_port(Engine& engine, std::shared_ptr<bool> unwant
           .retry_for = engine.client().settings().retry_for};
 }
 
+Pending<RecordChanges> api::next_changes(Engine& engine, std::string space, KeyRange keys,
+                                         RecordWatchOptions options, Millis wait,
+                                         std::shared_ptr<bool> unwanted) {
+  const client::RecordQuery query{std::move(space), range_of(std::move(keys)), {options.after}};
+  if (leases::Problem problem = find_problem_in(query))
+    return invalid<RecordChanges>(engine, *problem);
+  const auto make = [](client::RecordList& list) {
+    return RecordChanges{records_of(list), list.at.value};
+  };
+  return engine.begin<RecordChanges>([=, &engine, unwanted = std::move(unwanted)](
+                                         const auto& meeting, Instant now) {
+    await_record_changes(record_port(engine, unwanted), query, std::min(options.interval, kLongest),
+                         now + std::clamp(wait, 0ms, kLongest), now,
+                         expect_list(engine, meeting, make));
+  });
+}
+
 Commit api::commit_of(std::variant<Commit::Put, Commit::Erase> change, WriteOptions options) {
   Commit commit{.if_held = std::move(options.if_held)};
   if (const std::optional<Token> revision = options.if_revision) {

@@ -190,7 +190,7 @@ void Dispatcher::keep_alive(const KeepAlive& request, const Policy& policy, cons
     append(open_->shares[lane].visits, visit);
     last = std::max(last, lane);
   }
-  const auto waiters = static_cast<std::uint32_t>(tables.home().waiters());
+  const auto waiters = static_cast<std::uint32_t>(tables.home().lone_waiters());
   for (LaneNumber lane = 0; lane <= last; ++lane) {
     const std::vector<SeatVisit>& visits = open_->shares[lane].visits;
     const SeatTask task{who, request_, &visits, firsts[lane],

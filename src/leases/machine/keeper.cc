@@ -88,7 +88,7 @@ void Keeper::hear_from(const Keeping& who, std::span<const SeatVisit> visits) {
 
   lines_.begin_request();
   const bool counts_line =  // That is slow.
-      who.names_one_place && pause_among(claims_.waiters()) < kLongestWaitersPause;
+      who.names_one_place && pause_among(claims_.lone_waiters()) < kLongestWaitersPause;
   for (std::size_t i = 0; i < visits.size(); ++i) {
     if (!visits[i].hears || report_.outcomes[i] == kJoinFailed) continue;
     // Not the guess, since hearing from one place can remove other claims.

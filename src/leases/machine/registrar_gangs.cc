@@ -159,7 +159,9 @@ Result Registrar::advance_gang(const Gang& gang, bool has_more) {
   const Millis pause = gang.turn != 0 || has_more ? kWorkingPause : kWaitingPause;
   const Millis crowd(gangs_.pending() / kGangsPerMillisecond);
   return GangState{
-      gang.stage, std::clamp(crowd, pause, kLongestWaitersPause),
+      gang.stage,
+      std::min(std::clamp(crowd, pause, kLongestWaitersPause),
+               std::max(time_to_vacancy(gang), kWorkingPause)),
       Bytes(gang.stage == GangStage::kHeld ? claims_.find(gang.lease)->name->text.view() : "")};
 }
 

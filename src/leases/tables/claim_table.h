@@ -120,6 +120,10 @@ class ClaimTable {
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t waiters() const { return waiters_by_owner_.total(); }
+  // Those that send keep-alives, which gangs' members do not. Earlier versions count them too.
+  [[nodiscard]] std::size_t lone_waiters() const {
+    return waiters() - (version_ >= nopaxos::kVersion4 ? members_in_line_.total() : 0);
+  }
   [[nodiscard]] const OverdueTally& overdue() const { return overdue_; }
   [[nodiscard]] const Usage& by_owner() const { return by_owner_; }
   [[nodiscard]] const Usage& waiters_by_owner() const { return waiters_by_owner_; }

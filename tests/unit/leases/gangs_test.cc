@@ -82,6 +82,26 @@ TEST_F(Gangs, WaitInOrderOfArrivalAndNoLaterClaimPassesThem) {
   EXPECT_EQ(stage(late), kHeld);
 }
 
+TEST_F(Gangs, OneThatWaitsAsksAgainByItsHoldersDeadline) {
+  cat.hold("a", {1s});
+  Job job(ada, "job", {"a"});
+  job.ask();
+  const auto pause = [&] { return as<GangState>(job.step(GangStep::Confirm{})).pause; };
+  EXPECT_EQ(pause(), 50ms);
+  service.pass(980ms);
+  EXPECT_EQ(pause(), 20ms);
+}
+
+TEST_F(Gangs, TheirMembersDoNotSlowTheKeepAlivesOfLoneWaiters) {
+  cat.hold("m/0", {1min});
+  cat.hold("printer", {1min});
+  Job job(ada, "job", machines(10'000));
+  job.ask();
+  KeepAlive beat{.client = bob.id, .beat = {1}, .joins = {{0, bob.queue("printer")}}};
+  add_seat(beat.places, 0);
+  EXPECT_EQ(as<KeptAlive>(service.send(beat, bob.caller)).pause, 200ms);
+}
+
 TEST_F(Gangs, OverlappingOnesWhosePartsComeMixedAreAllGrantedInTurn) {
   std::mt19937 random(1);
   std::deque<Job> jobs;

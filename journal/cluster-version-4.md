@@ -10,8 +10,8 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | Results by place, several slots to a datagram, with no padding | built |
 | Disk format 14, backup format 10, and a mark in new keys | built. The files' layouts are those of version 3. |
 | The journal is not compressed | built |
+| One bit of doubt in each batch | [built](doubt-and-rivals.md), with a principal's rival's time. The batch's mark has six more free bits. |
 | [Lanes by name](lanes.md), and their two records in a snapshot | built |
-| One bit of doubt in each batch | to come. The batch's mark has seven free bits. |
 | Permanent records, committed in parts | [built](records.md), without the anchors that etcd's leases need. A part is an ordinary request. |
 | Compact `Forward`s and `Answers` | designed below. They need no cluster version. |
 | Messages in pieces, for a small MTU | decided below. It needs no format of the log. |

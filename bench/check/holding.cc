@@ -71,7 +71,7 @@ std::vector<Operation> last_operations(const Story& story, const Tenure& tenure)
 
 // A renewal that was sent after a late sighting cannot excuse it: that renewal is late too, if it
 // succeeded. So one pass, in the order of sending, is enough.
-std::vector<Violation> late_expiries(const Story& story, auto clock) {
+std::vector<Violation> late_expiries(const Story& story, auto clock, auto lasts) {
   constexpr Duration kSlack = 1s;
   struct Deadline {
     Duration latest{};  // On `clock`.
@@ -82,7 +82,7 @@ std::vector<Violation> late_expiries(const Story& story, auto clock) {
   std::vector<Deadline> deadlines;
   deadlines.reserve(story.tenures.size());
   for (const Tenure& tenure : story.tenures) {
-    deadlines.push_back({clock(tenure.grant->answered) + tenure.grant->ttl, tenure.grant});
+    deadlines.push_back({clock(tenure.grant->answered) + lasts(*tenure.grant), tenure.grant});
   }
   for (const Operation* each : story.operations) {
     const bool renews = each->kind == Kind::kRenew;
@@ -98,7 +98,7 @@ std::vector<Violation> late_expiries(const Story& story, auto clock) {
     } else if (renews && !each->known()) {
       deadline.unbounded = true;  // The renewal may take effect at any time.
     } else if (each->outcome == Outcome::kRenewed) {
-      const Duration latest = clock(each->answered) + each->ttl;
+      const Duration latest = clock(each->answered) + lasts(*each);
       if (latest > deadline.latest) deadline = {latest, each};
     }
   }
@@ -125,9 +125,17 @@ void check_lifetimes(const Story& story, Findings& findings) {
 }
 
 void check_expiry(const Story& story, const ProgressClock& progress, Findings& findings) {
-  const auto late = late_expiries(story, [&](Instant time) { return progress.served_until(time); });
+  // No lease ends unasked until the service has had this long without doubt.
+  constexpr Duration kCalm = 2s;
+  const auto ttl = [](const Operation& grant) -> Duration { return grant.ttl; };
+  const auto ttl_or_calm = [&](const Operation& grant) {
+    return std::max(ttl(grant), progress.doubted_before(grant.answered, kCalm) ? kCalm : 0s);
+  };
+  const auto late = late_expiries(
+      story, [&](Instant time) { return progress.served_until(time); }, ttl);
   if (late.empty()) return;
-  const auto unexplained = late_expiries(story, [&](Instant time) { return progress.at(time); });
+  const auto unexplained = late_expiries(
+      story, [&](Instant time) { return progress.at(time); }, ttl_or_calm);
   for (const Violation& violation : unexplained) findings.add(violation);
   findings.known_late_expiries += late.size() - unexplained.size();
 }

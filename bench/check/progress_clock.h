@@ -8,7 +8,7 @@
 
 namespace tidelock::bench {
 
-// A clock that stands still whenever lease time may have stopped or run slowly, by rule 5 of
+// A clock that stands still whenever lease time may have stopped or been in doubt, by rule 5 of
 // docs/internals/frontends.md. Only time on this clock can show that a lease has lasted too long.
 // It is built from what the clients saw and the bench did, and takes no server's word.
 class ProgressClock {
@@ -24,14 +24,18 @@ class ProgressClock {
   static constexpr Duration kLookBack = 200ms;
   static constexpr Duration kTail = 300ms;
   // It also stops while the run's own faults keep most proxies down, each for up to this long.
-  static constexpr Duration kLongestOutage = 30s;
+  static constexpr Duration kLongestOutage = 60s;
   using ProxiesDown = std::function<bool(Instant)>;
 
   ProgressClock(const Archive& archive, const ProxiesDown& proxies_down);
 
   [[nodiscard]] Duration at(Instant time) const;
-  // The reading of a clock that stops only in stalls, which are all that P8a excuses.
+  // The reading of a clock that stops only in stalls, and not in doubt.
   [[nodiscard]] Duration served_until(Instant time) const;
+  // Whether it has stopped for anything but a stall in the `span` before `time`.
+  [[nodiscard]] bool doubted_before(Instant time, Duration span) const {
+    return served_until(time) - at(time) > served_until(time - span) - at(time - span);
+  }
   // `time` if the clock runs then, or else the end of that stop.
   [[nodiscard]] Instant next_running(Instant time) const;
 

@@ -132,8 +132,9 @@ std::string describe_watchers(const Json& audiences) {
 
 std::string describe_known_delays(const Json& values) {
   return fill(
-      "known issue {known_late_expiries} leases expired late while calls were served; see \"A "
-      "dead holder's lease can pass on many seconds late\" in docs/known-issues.md\n",
+      "overdue     {known_late_expiries} leases were kept over 1 s past their deadlines, while "
+      "most "
+      "proxies were down or most renewals were slow\n",
       values);
 }
 

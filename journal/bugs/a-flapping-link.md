@@ -8,7 +8,7 @@ One unbroken outage cost none.
 **Cause.** Each outage costs up to 95 ms of lease time. A client that is searching for a frontend misses most short moments of service.
 
 **Fix.** Lease time is slow from the second of two outages within a second, until the link has held for as long as it was down, or for a second
-([`flapping.h`](../../src/sequencer/lease_time/flapping.h)). Always waiting a second was tried first: a link that blinked once a second then stalled every handover.
+(`flapping.h`). Always waiting a second was tried first: a link that blinked once a second then stalled every handover.
 
 **Tests.** `FlappingLink.*`, and `BlinkingLink.*` for the first try.
 

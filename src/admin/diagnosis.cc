@@ -400,9 +400,15 @@ class Diagnosis {
           "`tidelock write-principal-key`");
     }
     if (status_.sequencers[*status_.active_sequencer()]->status.slows_lease_time) {
+      const auto overdue = std::chrono::ceil<std::chrono::seconds>(leader.overdue_by);
       add("leases expire late, because frontends are silent, late with due renewals, or just back "
-          "from an outage",
-          "this ends by itself once most proxies are up, and the group keeps up with the renewals");
+          "from an outage, or because all clients have fallen silent" +
+              (overdue == 0s ? ""
+                             : fmt::format("; leases that are up to {} overdue are kept, unless a "
+                                           "rival keeps asking for the name",
+                                           config::duration_text(overdue))),
+          "this ends by itself once most proxies are up, clients reach them, and the group keeps "
+          "up with the renewals");
     }
     if (leader.leases_full) {
       add("no lease is granted, because there are `max_leases` already",

@@ -88,6 +88,11 @@ Result<std::optional<leases::Principal>> Administrator::find(const std::string& 
   return exists ? std::optional(page->principals.front()) : std::nullopt;
 }
 
+Result<Millis> Administrator::rival_time(const std::string& name, std::optional<Millis> time) {
+  const leases::Operation ask = leases::Administer{name, leases::Administer::RivalTime{time}};
+  return plain_call<leases::WaitLeft>(*engine_, ask).wait();
+}
+
 Result<Millis> Administrator::shorten_wait(Token loss, Millis longest_ttl, bool holders_are_gone) {
   const leases::Operation shorten = leases::ShortenWait{{loss}, longest_ttl, holders_are_gone};
   return plain_call<leases::WaitLeft>(*engine_, shorten).wait();

@@ -27,6 +27,8 @@ class Administrator {
   // An `earlier` list shows where the pages begin, so that many can be read in one round trip.
   Result<std::vector<leases::Principal>> list(std::span<const leases::Principal> earlier = {});
   Result<std::optional<leases::Principal>> find(const std::string& name);  // In one read.
+  // Sets that principal's rival's time, if one is given, and returns what it is then.
+  Result<Millis> rival_time(const std::string& name, std::optional<Millis> time);
   // Returns what is left of the wait. `loss` is the token above which the accepted loss went on.
   Result<Millis> shorten_wait(Token loss, Millis longest_ttl, bool holders_are_gone);
 

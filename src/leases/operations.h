@@ -68,7 +68,7 @@ struct LineCleared {
 };
 
 struct WaitLeft {
-  Millis remaining{};  // Until leases are granted again.
+  Millis remaining{};  // Until leases are granted again. Or see Administer::RivalTime.
 };
 
 struct NotExecuted {};

@@ -149,8 +149,13 @@ struct Administer {
     bool force = false;  // Drop a right to hold even while the principal has leases.
   };
 
+  // WaitLeft: for how long rivals must now be heard before an overdue lease of its yields.
+  struct RivalTime {
+    std::optional<Millis> time;  // With none, this only asks.
+  };
+
   Bytes principal;
-  std::variant<Add, Amend, Rotate, Remove, ShortenGrace, ConfirmKey, Edit> change;
+  std::variant<Add, Amend, Rotate, Remove, ShortenGrace, ConfirmKey, Edit, RivalTime> change;
   // The version_of() the principal that the caller read. If it has another now, this fails.
   std::optional<std::uint64_t> based_on;
 };

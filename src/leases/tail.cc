@@ -91,7 +91,9 @@ void TailReader::read(const nopaxos::Request& request) {
   } else if (const auto* administer = std::get_if<Administer>(&operation)) {
     // The loss suspends every key again, so it does not matter whether one was confirmed.
     const bool confirms = std::holds_alternative<Administer::ConfirmKey>(administer->change);
-    if (by == kOperator && !confirms) principals_.insert(administer->principal);
+    const bool touches_no_right = std::holds_alternative<Administer::RivalTime>(administer->change);
+    if (by == kOperator && !confirms && !touches_no_right)
+      principals_.insert(administer->principal);
   }
 }
 

@@ -111,6 +111,9 @@ Problem in_change(const Administer& request) {
           [](Administer::Rotate rotate) { return in_time("grace", rotate.grace, 0ms, kMaxGrace); },
           [](Administer::Remove) { return Problem{}; },
           [](Administer::ConfirmKey) { return Problem{}; },
+          [](Administer::RivalTime rival) {
+            return in_time("rival's time", rival.time.value_or(0ms), 0ms, kLongestRivalTime);
+          },
           [](const Administer::Edit& edit) { return in_edit(edit); },
           [](Administer::ShortenGrace grace) {
             return in_time("grace", grace.left, 0ms, kMaxGrace);

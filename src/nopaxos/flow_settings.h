@@ -56,8 +56,6 @@ struct FlowSettings {
   // ---- At the sequencer
 
   std::uint32_t ordinary_first_every = 8;  // One batch in N takes ordinary requests first.
-  // While due renewals are not being served, lease time runs this many times more slowly.
-  std::uint32_t lease_time_slowdown = 32;
 };
 
 }  // namespace tidelock::nopaxos

@@ -52,7 +52,7 @@ struct FrontendHeartbeat {
   bool cut_off = false;      // It has no direct link with the sequencer that stamps.
   bool urgent_late = false;  // Due renewals are not being served (rule 5).
   bool has_clients = false;  // One has called just now. An operator's health check does not count.
-  std::optional<Duration> awaits_proxies_for;  // From the last reply of the sequencer that stamps.
+  std::optional<Duration> awaits_proxies_for;  // Only release 0.4.0 sets it.
   std::uint32_t busy_hosts = 0;                // That have ordinary calls open.
   RouteDigest route;                           // Of the last InService that it received.
   std::vector<Demand> demands;
@@ -118,13 +118,12 @@ inline constexpr std::uint32_t kMaxUrgentShareFactor = 4;
 // A sequencer also sends this unasked when it begins to stamp.
 struct HeartbeatReply {
   bool stamping = false;
-  bool hears_majority = false;            // Of the replicas, within the frontend_timeout.
-  Duration linger{};                      // The least time between two rounds of Forwards.
-  std::uint32_t busy_hosts = 0;           // The most that any frontend has reported.
-  std::uint32_t urgent_share_factor = 1;  // For each host's share, while saves are slow.
-  bool saves_slowly = false;              // The last save was slow.
-  // How much longer the proxies that fail will count. A restarted sequencer does not begin anew.
-  std::optional<Duration> awaits_proxies_for;
+  bool hears_majority = false;                 // Of the replicas, within the frontend_timeout.
+  Duration linger{};                           // The least time between two rounds of Forwards.
+  std::uint32_t busy_hosts = 0;                // The most that any frontend has reported.
+  std::uint32_t urgent_share_factor = 1;       // For each host's share, while saves are slow.
+  bool saves_slowly = false;                   // The last save was slow.
+  std::optional<Duration> awaits_proxies_for;  // Only release 0.4.0 sets it.
   std::vector<Allowance> allowances;
   Instant sent_at;
   bool detoured = false;    // It is from the sequencer that stamps, and a standby passes it on.
@@ -150,7 +149,7 @@ inline ReplyExtension extension_of(const HeartbeatReply& reply) {
 
 // It follows the ReplyExtension. Releases 0.2 and 0.3 send zeros in its place, and ignore it.
 struct SecondReplyExtension {
-  bool recovers = false;  // Lease time still waits for the holders, after an outage.
+  bool recovers = false;  // The sequencer doubts that every holder is heard.
 };
 
 inline SecondReplyExtension second_extension_of(const HeartbeatReply& reply) {

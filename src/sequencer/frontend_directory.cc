@@ -14,6 +14,7 @@
 namespace tidelock::nopaxos {
 namespace {
 
+constexpr Duration kRemembered = 30s;  // A silent frontend.
 constexpr int kRoundTripSamples = 16;
 constexpr Duration kSavePerShare = 25ms;
 constexpr std::size_t kRenewalsPerSlot = 30;
@@ -39,7 +40,6 @@ Duration well_above_median(std::vector<Duration> all, const Settings& settings) 
 
 void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& heartbeat,
                                Instant now) {
-  pace_.record(frontend, heartbeat, now);
   if (heartbeat.urgent_late) urgent_late_at_ = now;
   if (frontend.node() == self_) own_endpoint_ = heartbeat.endpoint;
   // A process that has restarted may have fewer threads. The missing ones do not hang.
@@ -47,7 +47,6 @@ void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& hea
     const std::optional first = FrontendId::of(frontend.node(), threads);
     auto gone = first ? entries_.lower_bound(*first) : entries_.end();
     while (gone != entries_.end() && gone->first.node() == frontend.node()) {
-      pace_.forget(gone->first);
       gone = entries_.erase(gone);
     }
   }
@@ -111,8 +110,7 @@ void FrontendDirectory::update(Instant now) {
     in_service_ = {digest_of(chosen_, chosen_at_), chosen_};
   }
   mark_listed();
-  pace_.update(sequencers_frontends_fail(), now);
-  absl::erase_if(entries_, [&](const auto& each) { return !pace_.remembers(each.first); });
+  absl::erase_if(entries_, [&](auto& each) { return now - each.second.heard_at > kRemembered; });
 }
 
 // The threads of one sequencer have one endpoint, so one that is chosen lists them all.

@@ -23,6 +23,7 @@ void leave_out_statistics(Report& report) {
     }
     if constexpr (requires { body.lacks; }) body.status.view_changes.by_reason = {};
     if constexpr (requires { body.tally; }) body.tally = {};
+    if constexpr (requires { body.overdue; }) body.overdue = {};
     if constexpr (requires { body.status.events; }) {
       using enum nopaxos::Event;
       for (const nopaxos::Event event : {kReadSentAgain, kReadFellBack}) {

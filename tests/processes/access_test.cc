@@ -86,6 +86,16 @@ TEST_F(Access, TheFirstClientKeyCanNeitherRevokeNorHoldForLong) {
   EXPECT_THAT(patiently("revoke jobs/1"), Exits(0, "revoked=1")) << "with the cluster key";
 }
 
+TEST_F(Access, ARivalsTimeIsShownAndSet) {
+  add_runners("--hold jobs/");
+  EXPECT_THAT(patiently("rival-time runners"), Exits(0, "rival_time_ms=4000"));
+  EXPECT_THAT(patiently("rival-time runners --set 30s"), Exits(0, "rival_time_ms=30000"));
+  EXPECT_THAT(patiently("rival-time runners --set 61s"), Exits(2, "rival's time"));
+  EXPECT_THAT(patiently("rival-time nobody"), Exits(2, "no principal named nobody"));
+  EXPECT_THAT(patiently("rival-time runners"), Exits(0, "rival_time_ms=30000"));
+  EXPECT_THAT(patiently("rival-time default"), Exits(0, "rival_time_ms=4000"));
+}
+
 TEST_F(Access, ARightInUseIsDroppedOnlyOnPurpose) {
   add_runners("--hold jobs/");
   Client ada = runner();

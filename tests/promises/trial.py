@@ -121,10 +121,11 @@ class Trial:
             file.write_text(f"{lease.token} {since}\n{lease.token} {min(now(), int(lease.safe_until * 1e9))}\n")
         return waited
 
-    def time_a_handover(self, call=0):
+    def time_a_handover(self, call=0, in_trouble=False):
         """P8a: a holder of a lease of 3 s dies. Its waiter may be 100 ms late, plus the outages that its client saw.
 
         If slow disks make each call take `call` seconds, that is no outage, and the waiter needs two calls.
+        In trouble it may be 5 s and four calls late.
         """
         name, answers, done = f"duty/{next(NUMBERS)}", [], threading.Event()
 
@@ -153,7 +154,8 @@ class Trial:
         outage = sum(max(0, (after - before) / 1e9 - USUAL_GAP - 2 * call) for before, after in itertools.pairwise(moments))
         late = (passed - died) / 1e9 - 3
         print(f"a handover was {late:.3f} s late, with outages of {outage:.3f} s", flush=True)
-        self.expect("passesOnInTime", late <= min(4, 0.1 + 2 * call + outage), f"it passed on after {late:.3f} s, with outages of {outage:.3f} s")
+        allowed = 5 + 4 * call if in_trouble else min(4, 0.1 + 2 * call + outage)
+        self.expect("passesOnInTime", late <= allowed, f"it passed on after {late:.3f} s, with outages of {outage:.3f} s")
 
     def bar(self, what, *words):
         """This command uses a key that is no longer in force. It is tried until the end, and must never succeed."""

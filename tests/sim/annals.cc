@@ -9,13 +9,24 @@ namespace tidelock::sim {
 using namespace leases;
 using Kind = Change::Kind;
 
+constexpr Duration kSweptWithin = 50ms;
+
 Annals Annals::rewound() const {
   Annals other(probes_);
   other.watched_ = watched_;
+  other.is_rewound_ = true;
   return other;
 }
 
-void Annals::begin_slot(Duration lease_time) { slot_before_ = std::exchange(now_, lease_time); }
+void Annals::begin_slot(Duration lease_time, Duration horizon) {
+  require(horizon_ <= horizon && horizon <= lease_time && lease_time - horizon <= 60s,
+          "the horizon follows the clock, within a minute", horizon, lease_time);
+  recent_slots_.emplace_back(now_, horizon_);
+  while (recent_slots_.size() > 1 && recent_slots_[1].first <= now_ - kSweptWithin)
+    recent_slots_.pop_front();
+  now_ = lease_time;
+  horizon_ = horizon;
+}
 
 // A seat has no secret. So a client that adopts its own lease has shown the new one for its old
 // seat too, which a keep-alive from before the hand-off may still name.
@@ -33,6 +44,7 @@ void Annals::on_write(const Write& write, const Result& result) {
 }
 
 void Annals::on_operation(const Operation& operation, const Result& result) {
+  note_rivals(operation);
   judge_turns(operation, result);
   on_schedulers_write(operation, result);
   const Overloaded note{
@@ -62,7 +74,9 @@ void Annals::on_operation(const Operation& operation, const Result& result) {
         probes_.hit("ticket redeemed");
       },
       [&](const Revoke& ask, const Revoked& got) {
-        require(revoke(ask) == got.holders, "a revocation reaches every holder", ask, got);
+        const auto [least, most] = revoke(ask);
+        require(least <= got.holders && got.holders <= most, "a revocation reaches every holder",
+                ask, got);
       },
       [&](const auto&, const Failed& failed) {
         if (failed.reason == Failed::Reason::kRevoked) probes_.hit("stopped by revocation");
@@ -90,6 +104,7 @@ void Annals::on_keep_alive(const KeepAlive& request, const KeptAlive& answer) {
     if (has_seat(request.leases, seat)) return renew(group.seats[seat], live(token).terms.ttl);
     require(has_seat(request.places, seat) && waiters_.contains(token),
             "a keep-alive keeps only what it names", request, answer);
+    note_rival(waiters_.at(token).name);
     probes_.hit(has_seat(answer.called, seat) ? "turn told by keep-alive" : "place kept alive");
   });
   require(sum == answer.sum, "a keep-alive keeps the tokens that joined", request, answer);
@@ -102,7 +117,12 @@ void Annals::renew(Handle handle, Millis ttl) {
   require(!lease.handed_off && lease.secret.value_or(handle.secret) == handle.secret,
           "a holder that has handed its lease off never renews it", token);
   require(!lease.revoked && !lease.is_ticket, "what is revoked is never renewed", token);
-  lease.deadline = std::max<Duration>(lease.deadline, now_ + ttl);
+  if (ttl == 0ms || now_ + ttl <= lease.deadline) return;
+  const bool was_overdue = std::exchange(lease.deadline, now_ + ttl) <= now_;
+  lease.asked_since.reset();
+  if (!was_overdue) return;
+  require_room(lease.name, token);
+  probes_.hit("overdue lease renewed");
 }
 
 void Annals::on_lease(const Lease& lease) const {
@@ -119,14 +139,17 @@ void Annals::on_lease(const Lease& lease) const {
     const auto gangs = is_member ? by_name_.find(holder.value) : by_name_.end();
     const bool has_lease = gangs != by_name_.end() && !gangs->second.empty();
     const auto found = stakes_.find(has_lease ? *gangs->second.rbegin() : holder.token);
-    require(found != stakes_.end() &&
-                std::chrono::ceil<Millis>(found->second.deadline - now_) == holder.remaining,
+    require(found != stakes_.end() && found->second.deadline > horizon_ &&
+                !found->second.passed_on &&
+                std::max(std::chrono::ceil<Millis>(found->second.deadline - now_), 1ms) ==
+                    holder.remaining,
             "a lease lasts for its TTL from the last request that named it", holder);
   }
 }
 
 void Annals::begin(Token token, Stake stake, Token replaces) {
   stake.deadline = now_ + stake.terms.ttl;
+  stake.asked_since.reset();
   changes_.push_back({{},
                       stake.is_ticket ? Kind::kTransferred : Kind::kGranted,
                       stake.name,
@@ -140,16 +163,33 @@ void Annals::begin(Token token, Stake stake, Token replaces) {
   if (stake.name.starts_with(kMemberPrefix)) outside_gangs_.insert(token);
   std::set<Token>& holders = by_name_[stake.name];
   holders.insert(token);
-  std::erase_if(holders, [&](Token holder) { return stakes_.at(holder).deadline <= now_; });
+  require_room(stake.name, token);
+  std::erase_if(holders, [&](Token holder) {
+    Stake& other = stakes_.at(holder);
+    other.passed_on =
+        holder != token && std::min(other.terms.limit, stake.terms.limit) == kExclusive;
+    if (other.passed_on && other.deadline > horizon_) probes_.hit("overdue lease yielded");
+    return other.passed_on || other.deadline <= horizon_;
+  });
+}
+
+void Annals::require_room(const Bytes& name, Token token) {
+  const std::set<Token>& holders = by_name_[name];
+  const auto stays = [&](Token holder) { return !may_have_ended(stakes_.at(holder)); };
+  const auto staying = std::ranges::count_if(holders, stays);
   for (const Token holder : holders) {
-    require(holders.size() <= stakes_.at(holder).terms.limit,
-            "a lease or ticket, even if revoked, keeps its name until its deadline", holder, token);
+    require(!stays(holder) || staying <= stakes_.at(holder).terms.limit,
+            "a lease or ticket, even if revoked, keeps its name until its deadline, and in doubt "
+            "until its rivals have had their time",
+            holder, token);
   }
 }
 
 Annals::Stake& Annals::live(Token token) {
   const auto found = stakes_.find(token);
-  require(found != stakes_.end() && found->second.deadline > now_,
+  // Rewound annals know of expiries that are still to come for them.
+  require(found != stakes_.end() && found->second.deadline > horizon_ && !found->second.passed_on &&
+              (is_rewound_ || !watched_->seen_to_expire.contains(token)),
           "what has ended is never used again", token);
   return found->second;
 }
@@ -174,16 +214,23 @@ Annals::Stake Annals::hand_on(Token token, bool is_ticket) {
   return stake;
 }
 
-std::uint32_t Annals::revoke(const Revoke& revoke) {
-  std::uint32_t holders = 0;
+std::pair<std::uint32_t, std::uint32_t> Annals::revoke(const Revoke& revoke) {
+  std::uint32_t least = 0;
+  std::uint32_t most = 0;
   for (const Token token : by_name_[revoke.name]) {
     Stake& stake = stakes_.at(token);
-    if (stake.deadline <= now_ || revoke.token.value_or(token) != token) continue;
-    ++holders;
-    if (!std::exchange(stake.revoked, true))
+    if (stake.deadline <= horizon_ || revoke.token.value_or(token) != token) continue;
+    const bool is_sure = !may_have_ended(stake);
+    least += is_sure ? 1 : 0;
+    ++most;
+    if (std::exchange(stake.revoked, true)) continue;
+    if (is_sure) {
       changes_.push_back({{}, Kind::kRevoked, stake.name, token});
+    } else {
+      revoked_if_left_.insert(token);
+    }
   }
-  return holders;
+  return {least, most};
 }
 
 void Annals::on_watch(const Watch& watch, const Result& result) {
@@ -199,6 +246,7 @@ void Annals::on_watch(const Watch& watch, const Result& result) {
     require(change.name.starts_with(watch.prefix), "a watch keeps to its prefix", change);
     // No result shows a member's changes. Its believers and the mirrors are judged instead.
     if (change.name.starts_with(kMemberPrefix) && !outside_gangs_.contains(change.token)) continue;
+    if (change.kind == Kind::kRevoked && revoked_if_left_.contains(change.token)) continue;
     if (change.kind == Kind::kExpired) {
       check_expiry(change);
       continue;
@@ -261,7 +309,7 @@ std::size_t Annals::index_of(Change change, std::size_t from) const {
 
 void Annals::check_expiry(const Change& change) {
   const auto found = stakes_.find(change.token);
-  require(found != stakes_.end() && found->second.deadline <= now_,
+  require(found != stakes_.end() && may_have_ended(found->second),
           "what is said to have expired has", change);
   Revision& seen = watched_->seen_to_expire[change.token];
   require(seen == Revision{} || seen == change.revision, "a lease expires once", change);
@@ -270,10 +318,14 @@ void Annals::check_expiry(const Change& change) {
 }
 
 void Annals::check_caught_up(const Bytes& prefix, Place place) {
-  constexpr Duration kPromptly = 50ms;
+  if (recent_slots_.empty()) return;
+  const auto [then, its_horizon] = recent_slots_.front();
+  const Duration swept = recent_slots_.back().first - kSweptWithin - (then - its_horizon);
   require(next_under(prefix, place.next_change) == changes_.size(), "a watch misses no change");
   for (const auto& [token, stake] : stakes_) {
-    if (stake.deadline <= place.since || stake.deadline > slot_before_ - kPromptly) continue;
+    if (stake.deadline <= place.since ||
+        stake.deadline > std::min(swept, recent_slots_.back().second - kSweptWithin))
+      continue;
     require(watched_->seen_to_expire.contains(token) || !stake.name.starts_with(prefix),
             "a watch is told of each expiry promptly", token);
   }

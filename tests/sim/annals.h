@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -23,7 +24,7 @@ class Annals {
   // Annals that begin again at the first slot. Both know all that either tells a watcher.
   [[nodiscard]] Annals rewound() const;
 
-  void begin_slot(Duration lease_time);
+  void begin_slot(Duration lease_time, Duration horizon);
   void on_config(const nopaxos::ClusterConfig& config) { version_ = config.version; }
   [[nodiscard]] nopaxos::ClusterVersion version() const { return version_; }
   void on_write(const leases::Write& write, const leases::Result& result);  // Once each.
@@ -44,6 +45,8 @@ class Annals {
     bool is_ticket = false;
     bool revoked = false;
     bool handed_off = false;
+    bool passed_on = false;               // It was overdue, and another has been granted its room.
+    std::optional<Duration> asked_since;  // By a rival, in doubt, since its last renewal.
     std::optional<Duration> believed_until;  // In an adoption's ticket: by the old holder.
     std::optional<leases::Secret> secret;    // Once an adoption has kept the token.
   };
@@ -90,7 +93,13 @@ class Annals {
   Stake end(leases::Token token);
   Stake hand_on(leases::Token token, bool is_ticket);
   void renew(leases::Handle handle, leases::Millis ttl);
-  std::uint32_t revoke(const leases::Revoke& revoke);
+  // Returns how many holders it has surely reached, and how many it may have.
+  std::pair<std::uint32_t, std::uint32_t> revoke(const leases::Revoke& revoke);
+  void require_room(const Bytes& name, leases::Token token);
+  // These three are in annals_rivals.cc.
+  [[nodiscard]] bool may_have_ended(const Stake& stake) const;
+  void note_rivals(const leases::Operation& operation);
+  void note_rival(const Bytes& name);
   // These five are in annals_scheduling.cc.
   void on_schedulers_write(const leases::Operation& operation, const leases::Result& result);
   void on_conditional(const leases::Conditional& conditional, const leases::Result& result);
@@ -113,7 +122,10 @@ class Annals {
 
   Probes& probes_;
   Duration now_{};
-  Duration slot_before_{};
+  Duration horizon_{};
+  std::deque<std::pair<Duration, Duration>> recent_slots_;  // The same two, for the last few.
+  Duration least_rival_time_ = leases::kDefaultRivalTime;
+  bool is_rewound_ = false;
   nopaxos::ClusterVersion version_ = nopaxos::kVersion1;
   std::uint64_t writes_ = 0;
   std::map<leases::Token, GangAttempt> gangs_;  // By their leases' tokens.
@@ -125,8 +137,9 @@ class Annals {
   std::map<std::pair<leases::ClientId, std::uint32_t>, Group> groups_;
   std::map<leases::Token, Stake> stakes_;             // Those that no write has ended.
   std::map<Bytes, std::set<leases::Token>> by_name_;  // Likewise, until the name is next granted.
-  std::set<leases::Token> outside_gangs_;  // All the tokens under kMemberPrefix that were.
-  std::vector<leases::Change> changes_;    // All but expiries, and without revisions.
+  std::set<leases::Token> outside_gangs_;    // All the tokens under kMemberPrefix that were.
+  std::set<leases::Token> revoked_if_left_;  // Overdue, so they may have yielded before.
+  std::vector<leases::Change> changes_;      // All but expiries, and without revisions.
   std::shared_ptr<Watched> watched_ = std::make_shared<Watched>();
 };
 

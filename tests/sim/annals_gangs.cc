@@ -62,7 +62,7 @@ void Annals::on_gang_step(const GangStep& step, const Result& result) {
   if (state != nullptr && state->stage == GangStage::kFilling &&
       std::holds_alternative<GangStep::Begin>(step.step)) {
     GangAttempt& gang = gangs_[lease];
-    if (gang.may_wait_until <= now_ || gang.digest != step.digest) {
+    if (gang.may_wait_until <= horizon_ || gang.digest != step.digest) {
       gang = {step.digest, writes_};
       gang.is_judged = version_ >= nopaxos::kVersion3;
     }
@@ -131,8 +131,8 @@ void Annals::require_no_gang_waits(const Bytes& name, std::uint64_t arrival, boo
 
 // With `gangs_lease`, it leaves out that gang, and the waiting gangs that began after it.
 bool Annals::may_be_in_use(const Bytes& name, Token gangs_lease) const {
-  const auto is_live = [&](Token token) { return stakes_.at(token).deadline > now_; };
-  const auto may_wait = [&](const auto& wait) { return wait.second.may_last_until > now_; };
+  const auto is_live = [&](Token token) { return stakes_.at(token).deadline > horizon_; };
+  const auto may_wait = [&](const auto& wait) { return wait.second.may_last_until > horizon_; };
   const auto holders = by_name_.find(name);
   const auto waits = lone_waits_.find(name);
   if (cordons_.contains(name) ||
@@ -144,7 +144,7 @@ bool Annals::may_be_in_use(const Bytes& name, Token gangs_lease) const {
   return std::ranges::any_of(gangs_, [&](const auto& entry) {
     const auto& [lease, gang] = entry;
     return lease != gangs_lease && is_live(lease) && gang.joined.contains(name) &&
-           (gang.granted || (gang.may_wait_until > now_ && gang.first_begin < rank));
+           (gang.granted || (gang.may_wait_until > horizon_ && gang.first_begin < rank));
   });
 }
 

@@ -59,10 +59,13 @@ void Annals::on_schedulers_write(const Operation& operation, const Result& resul
 
 void Annals::on_conditional(const Conditional& conditional, const Result& result) {
   const auto found = stakes_.find(conditional.condition.token);
-  const bool is_met = found != stakes_.end() && found->second.name == conditional.condition.name &&
-                      !found->second.is_ticket && found->second.deadline > now_;
   const auto* failed = std::get_if<Failed>(&result);
-  if (failed != nullptr && failed->reason != Failed::Reason::kConditionFailed) return;
+  const bool is_met = found != stakes_.end() && found->second.name == conditional.condition.name &&
+                      !found->second.is_ticket && !found->second.passed_on &&
+                      found->second.deadline > horizon_ &&
+                      (failed == nullptr || !may_have_ended(found->second));
+  if (failed != nullptr && failed->reason != Failed::Reason::kConditionFailed)
+    return note_rivals(widen(conditional.operation));
   require(is_met == (failed == nullptr), "a write runs just when its condition is met",
           conditional);
   if (is_met) return on_operation(widen(conditional.operation), result);
@@ -81,6 +84,7 @@ void Annals::on_pending(const Adopt& adopt, const AdoptionPending& pending) {
   }
   Stake& ticket = live(pending.ticket);
   ticket.deadline = std::max<Duration>(ticket.believed_until.value(), now_ + ticket.terms.ttl);
+  ticket.asked_since.reset();
 }
 
 void Annals::on_adopted(const Adopt& adopt, const Adopted& adopted) {

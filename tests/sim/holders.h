@@ -81,6 +81,10 @@ class Keeper {
   std::vector<CallPtr> calls_;
 };
 
+// How late a waiter that is being heard gets a dead holder's lease in any trouble, at the default
+// rival's time, besides four of its round trips.
+inline constexpr Duration kLateInTrouble = 5s;
+
 // A holder takes a lease and dies, and a live waiter is behind it.
 class Handover {
  public:

@@ -20,29 +20,31 @@ nopaxos::Timing draw_timing(Random& random, Duration heartbeat, Duration timeout
 
 // Windows, logs and snapshots are mostly tiny, so that the paths beyond their limits are common.
 nopaxos::FlowSettings draw_flow_settings(Random& random) {
-  return {.window = {random.one_of({8U, 4096U}), random.one_of({16U, 4096U})},
-          .max_backlog = random.one_of({256U, 1U << 18}),
-          .backlog_shares = random.one_of({1U, 8U}),
-          .urgent_shares = random.one_of({2U, 16U}),
-          .ordinary_shares = random.one_of({2U, 64U}),
-          .turn = random.one_of({1U, 8U, 64U}),
-          .slow_turn = random.one_of<Duration>({50ms, 150ms}),
-          .max_flows = random.one_of<std::size_t>({8, 1 << 19}),
-          .advice_samples = random.one_of({8U, 128U}),
-          .shortest_advice = random.one_of<Duration>({50us, 200us, 2ms}),
-          .deferral_factor = random.one_of({1U, 4U, 16U}),
-          .least_deferred = random.one_of<Duration>({0ms, 10ms}),
-          .longest_crossing = random.one_of<Duration>({0ms, 20ms}),
-          .remembered_answers = random.one_of<std::size_t>({4, 1 << 13}),
-          .route_length = random.one_of<std::size_t>({1, 3}),
-          .abandon_after = random.one_of<Duration>({500ms, 800ms, 2s}),
-          .list_interval = random.one_of<Duration>({100ms, 250ms, 1s}),
-          .list_interval_per_page = random.one_of<Duration>({0ms, 20ms}),
-          .demand_period = random.one_of<Duration>({20ms, 100ms}),
-          .rate_burst = random.one_of<Duration>({100ms, 1s}),
-          .strangers_rate = random.one_of({100U, 1000U}),
-          .ordinary_first_every = random.one_of({2U, 8U}),
-          .lease_time_slowdown = random.one_of({16U, 32U, 1000U})};
+  const nopaxos::FlowSettings drawn{
+      .window = {random.one_of({8U, 4096U}), random.one_of({16U, 4096U})},
+      .max_backlog = random.one_of({256U, 1U << 18}),
+      .backlog_shares = random.one_of({1U, 8U}),
+      .urgent_shares = random.one_of({2U, 16U}),
+      .ordinary_shares = random.one_of({2U, 64U}),
+      .turn = random.one_of({1U, 8U, 64U}),
+      .slow_turn = random.one_of<Duration>({50ms, 150ms}),
+      .max_flows = random.one_of<std::size_t>({8, 1 << 19}),
+      .advice_samples = random.one_of({8U, 128U}),
+      .shortest_advice = random.one_of<Duration>({50us, 200us, 2ms}),
+      .deferral_factor = random.one_of({1U, 4U, 16U}),
+      .least_deferred = random.one_of<Duration>({0ms, 10ms}),
+      .longest_crossing = random.one_of<Duration>({0ms, 20ms}),
+      .remembered_answers = random.one_of<std::size_t>({4, 1 << 13}),
+      .route_length = random.one_of<std::size_t>({1, 3}),
+      .abandon_after = random.one_of<Duration>({500ms, 800ms, 2s}),
+      .list_interval = random.one_of<Duration>({100ms, 250ms, 1s}),
+      .list_interval_per_page = random.one_of<Duration>({0ms, 20ms}),
+      .demand_period = random.one_of<Duration>({20ms, 100ms}),
+      .rate_burst = random.one_of<Duration>({100ms, 1s}),
+      .strangers_rate = random.one_of({100U, 1000U}),
+      .ordinary_first_every = random.one_of({2U, 8U})};
+  random.bits();  // For a setting that is gone. Stories name seeds, whose other draws must stay.
+  return drawn;
 }
 
 nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {

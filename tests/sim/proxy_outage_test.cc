@@ -27,6 +27,7 @@ struct TotalProxyOutage : testing::Test {
     firewall_the_sequencers(cluster);
     holders.emplace(cluster, 20);
     left_before = left_of_the_gauge();
+    doubt_before = cluster.world().invariants.time_in_doubt();
     for (ProxyHost& proxy : cluster.proxies()) proxy.pause();
     cluster.run_for(1s);
   }
@@ -45,14 +46,17 @@ struct TotalProxyOutage : testing::Test {
   ClientHost& visitor = cluster.add_client();
   std::optional<Holders> holders;
   Duration left_before{};
+  Duration doubt_before{};
 };
 
-TEST_F(TotalProxyOutage, TakesATenthOfASecondFromALeaseAtMost) {
+TEST_F(TotalProxyOutage, TakesATenthOfASecondFromALeaseAtMostButForASecondInDoubt) {
   cluster.run_for(40s);
   for (ProxyHost& proxy : cluster.proxies()) proxy.resume();
   const TrueTime resumed = cluster.world().now();
   const Duration taken = left_before - left_of_the_gauge();
-  EXPECT_LE(taken - (cluster.world().now() - resumed), 100ms);
+  const Duration since = cluster.world().now() - resumed;
+  EXPECT_LE(taken - since, 1s + 100ms);
+  EXPECT_LE(taken - since - (cluster.world().invariants.time_in_doubt() - doubt_before), 100ms);
   EXPECT_EQ(worst_standing_afterwards(), Standing::kLapsed);
 }
 
@@ -68,12 +72,9 @@ TEST_F(TotalProxyOutage, ExpiresNoLeaseThoughAKeyThatIsNotInForceKeepsCalling) {
   EXPECT_EQ(worst_standing_afterwards(), Standing::kLapsed);
 }
 
-// The servers see the same if the proxies were removed for good, and these holders are dead.
-TEST_F(TotalProxyOutage, ExpiresNoLeaseThoughAnotherClientIsServedThroughout) {
-  for (int i = 0; i < 40; ++i, cluster.run_for(1s)) left_of_the_gauge();
-  const Standing worst = worst_standing_afterwards();
-  ASSERT_NE(worst, Standing::kHeld);
-  KNOWN_ISSUE(worst == Standing::kLapsed);
+TEST_F(TotalProxyOutage, ExpiresNoLeaseInAMinuteThoughAnotherClientIsServedThroughout) {
+  for (int i = 0; i < 57; ++i, cluster.run_for(1s)) left_of_the_gauge();
+  EXPECT_EQ(worst_standing_afterwards(), Standing::kLapsed);
 }
 
 TEST(ProxyOutage, NoLeaseExpiresThoughAClientCallsInVainWhileTheReplicasAreDownToo) {
@@ -175,7 +176,7 @@ TEST(ProxyOutage, NoLeaseExpiresAfterAPowerCutThoughTheSequencersFilesLackThePro
     return holders.worst_standing();
   };
   ASSERT_EQ(worst_standing_if_listed(3), Standing::kLapsed);
-  KNOWN_ISSUE(worst_standing_if_listed(0) == Standing::kLapsed);
+  EXPECT_EQ(worst_standing_if_listed(0), Standing::kLapsed);
 }
 
 // The sequencers stop before they have missed a heartbeat.
@@ -435,24 +436,19 @@ struct DeadProxies : testing::Test {
   Holders holders{cluster, 10};
 };
 
-TEST_F(DeadProxies, AreNotAwaitedAgainAfterASequencerRestarts) {
-  cluster.run_for(32s);
-  for (int i = 0; i < 2; ++i, cluster.run_for(2s)) {
-    SequencerHost& sequencer = cluster.sequencer();
-    sequencer.crash();
-    cluster.run_for(1s);
-    sequencer.start();
-  }
-  EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
+// While they are awaited, a waiter must be heard for 4 s, of which 2 s come before the deadline.
+constexpr Duration kLateInDoubt = 2500ms;
+
+TEST_F(DeadProxies, DelayAHandoverOnlyByTheRivalsTime) {
+  cluster.run_for(5s);
+  const Handover handover(cluster);
+  EXPECT_FALSE(handover.is_done_within(1900ms));
+  EXPECT_TRUE(handover.is_done_within(kLateInDoubt));
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
 }
 
-TEST_F(DeadProxies, AreNotAwaitedAgainByAStandbyThatWasCutOffFromTheReplicas) {
-  Trap& cut = cluster.trap(to(cluster.standby()) && Filter{[](const Packet& packet) {
-                             return packet.from.kind == Address::Kind::kReplica;
-                           }});
-  cluster.run_for(32s);
-  cut.lift();
-  cluster.run_for(2s);
+TEST_F(DeadProxies, AreAwaitedForAMinuteAndNotAgainAfterAFailover) {
+  cluster.run_for(62s);
   ASSERT_TRUE(Handover(cluster).is_done_within(100ms));
   cluster.run_for(15s);  // The heir does not renew, so the name is free again.
   cluster.sequencer().crash();
@@ -460,7 +456,33 @@ TEST_F(DeadProxies, AreNotAwaitedAgainByAStandbyThatWasCutOffFromTheReplicas) {
   EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
 }
 
-TEST_F(DeadProxies, AreNotAwaitedAgainByAStandbyWhoseFileAloneListsThem) {
+// A sequencer that starts awaits them anew.
+TEST_F(DeadProxies, DelayAHandoverNoMoreAfterSequencersRestartInTurn) {
+  cluster.run_for(32s);
+  for (int i = 0; i < 2; ++i, cluster.run_for(2s)) {
+    SequencerHost& sequencer = cluster.sequencer();
+    sequencer.crash();
+    cluster.run_for(1s);
+    sequencer.start();
+  }
+  EXPECT_TRUE(Handover(cluster).is_done_within(kLateInDoubt));
+}
+
+TEST_F(DeadProxies, DelayAHandoverNoMoreUnderAStandbyThatWasCutOffFromTheReplicas) {
+  Trap& cut = cluster.trap(to(cluster.standby()) && Filter{[](const Packet& packet) {
+                             return packet.from.kind == Address::Kind::kReplica;
+                           }});
+  cluster.run_for(62s);
+  cut.lift();
+  cluster.run_for(2s);
+  ASSERT_TRUE(Handover(cluster).is_done_within(100ms));
+  cluster.run_for(15s);  // The heir does not renew, so the name is free again.
+  cluster.sequencer().crash();
+  cluster.run_for(2s);
+  EXPECT_TRUE(Handover(cluster).is_done_within(kLateInDoubt));
+}
+
+TEST_F(DeadProxies, DelayAHandoverNoMoreUnderAStandbyWhoseFileAloneListsThem) {
   const auto restart = [&](SequencerHost& sequencer, std::uint8_t listed) {
     sequencer.crash();
     cluster.run_for(1s);
@@ -475,58 +497,52 @@ TEST_F(DeadProxies, AreNotAwaitedAgainByAStandbyWhoseFileAloneListsThem) {
   cluster.run_for(15s);  // The heir does not renew, so the name is free again.
   cluster.sequencer().crash();
   cluster.run_for(2s);
-  EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
+  EXPECT_TRUE(Handover(cluster).is_done_within(kLateInDoubt));
 }
 
-// A controller restarts each sequencer that stalls. Only those two knew that the wait was over.
-TEST_F(DeadProxies, AreNotAwaitedAgainAfterBothSequencersRestartAtOnce) {
-  cluster.run_for(32s);
+// A controller restarts each sequencer that stalls.
+TEST_F(DeadProxies, DelayAHandoverNoMoreAfterBothSequencersRestartAtOnce) {
+  cluster.run_for(62s);
   ASSERT_TRUE(Handover(cluster).is_done_within(100ms));
   cluster.run_for(15s);  // The heir does not renew, so the name is free again.
   for (SequencerHost& sequencer : cluster.sequencers()) sequencer.crash();
   for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
   cluster.run_for(5s);
-  const Handover handover(cluster);
-  const bool on_time = handover.is_done_within(100ms);
-  ASSERT_TRUE(handover.is_done_within(30s));
-  KNOWN_ISSUE(on_time);
+  EXPECT_TRUE(Handover(cluster).is_done_within(kLateInDoubt));
 }
 
-TEST_F(DeadProxies, OneThatRunsForAMomentIsAwaitedForAMoment) {
-  cluster.run_for(32s);
+TEST_F(DeadProxies, DelayAHandoverNoMoreAfterOneRunsForAMoment) {
+  cluster.run_for(62s);
   cluster.proxies()[0].start();
   cluster.run_for(300ms);
   cluster.proxies()[0].crash();
   cluster.run_for(2s);
-  EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
+  EXPECT_TRUE(Handover(cluster).is_done_within(kLateInDoubt));
 }
 
-// Lease time is one clock, so it also waits for a holder that has reached a sequencer.
-TEST_F(DeadProxies, DelayNoHandover) {
-  cluster.run_for(5s);
-  const Handover handover(cluster);
-  const bool on_time = handover.is_done_within(100ms);
-  ASSERT_TRUE(handover.is_done_within(30s));
-  ASSERT_EQ(holders.worst_standing(), Standing::kHeld);
-  KNOWN_ISSUE(on_time);
-}
-
-TEST(DeadProxiesAndFewClients, ARareCallerFindsADeadHoldersLeaseGoneAfterHalfAMinute) {
+// One try proves nothing, so the caller comes back when the answer tells it to.
+TEST(DeadProxiesAndFewClients, ARareCallerThatTriesAgainGetsADeadHoldersLease) {
   Cluster cluster({.proxies = 2});
   ASSERT_TRUE(cluster.await(cluster.add_client().acquire("orphan", {.ttl = 3s}))->granted());
   for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
   cluster.run_for(40s);
-  const CallPtr call = cluster.await(cluster.add_client().acquire("orphan"));
-  ASSERT_TRUE(call->granted() || call->as<leases::Busy>());
-  KNOWN_ISSUE(call->granted());
+  ClientHost& caller = cluster.add_client();
+  CallPtr call = cluster.await(caller.acquire("orphan"));
+  const TrueTime heard_at = cluster.world().now();
+  while (const auto* busy = call->as<leases::Busy>()) {
+    ASSERT_LE(cluster.world().now() - heard_at, 3s + kLateInTrouble);
+    cluster.run_for(busy->lease.holders.at(0).remaining);
+    call = cluster.await(caller.acquire("orphan"));
+  }
+  EXPECT_TRUE(call->granted());
 }
 
-TEST(DeadProxiesAndFewClients, EachCallCountsForTwoSecondsOfTheWait) {
+TEST(DeadProxiesAndFewClients, EachCallCountsForASecondOfTheWait) {
   Cluster cluster({.proxies = 2});
   ASSERT_TRUE(cluster.await(cluster.add_client().acquire("orphan", {.ttl = 3s}))->granted());
   for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
   ClientHost& caller = cluster.add_client();
-  for (int i = 0; i < 17; ++i, cluster.run_for(3s)) cluster.await(caller.read(leases::Get{"x"}));
+  for (int i = 0; i < 62; ++i, cluster.run_for(3s)) cluster.await(caller.read(leases::Get{"x"}));
   EXPECT_TRUE(cluster.await(caller.acquire("orphan"))->granted());
 }
 
@@ -545,11 +561,11 @@ TEST(DeadProxiesAndFewClients, AKeysGraceEndsOnTime) {
   EXPECT_TRUE(cluster.await(thief.read(leases::Get{"printer"}))->as<leases::Failed>());
 }
 
-TEST(DeadProxiesAndFewClients, OneWaitersPollsAreEnoughToEndTheWait) {
+TEST(DeadProxiesAndFewClients, OneWaitersPollsAreEnoughToKeepTheClockRunning) {
   Cluster cluster({.proxies = 2});
   const Handover handover(cluster);
   for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
-  EXPECT_TRUE(handover.is_done_within(31s));
+  EXPECT_TRUE(handover.is_done_within(kLateInTrouble));
 }
 
 TEST(LossyProxy, LosesItsClientsBeforeAnyBeliefLapses) {
@@ -607,7 +623,6 @@ TEST(FullProxyNetworks, ThreeOfFourLetNoBeliefLapse) {
   KNOWN_ISSUE(worst < Standing::kLapsed);
 }
 
-// The servers see the same if these holders are dead.
 TEST(AllFrontendsCutOffFromClients, NoLeaseExpires) {
   Cluster cluster;
   const Holders holders(cluster, 20);
@@ -615,8 +630,7 @@ TEST(AllFrontendsCutOffFromClients, NoLeaseExpires) {
   cluster.run_for(5s);
   firewall.lift();
   cluster.run_for(3s);
-  ASSERT_NE(holders.worst_standing(), Standing::kHeld);
-  KNOWN_ISSUE(holders.worst_standing() == Standing::kLapsed);
+  EXPECT_EQ(holders.worst_standing(), Standing::kLapsed);
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ class Reference : private nopaxos::OutputSink {
   struct Step {
     std::vector<Execution> executions;
     Duration lease_time{};
+    Duration horizon{};
     std::optional<std::uint64_t> fingerprint;  // Of a large state, only now and then.
   };
 

@@ -106,7 +106,7 @@ TEST(WholeOutage, ALateRenewalKeepsItsLeaseThoughASequencerStartsLateAndTakesOve
   }
 }
 
-// The one clock waits for every holder's search, though this lease ends long after that.
+// This lease ends long after the holders' search.
 TEST(WholeOutage, OfTheFrontendsDelaysAHandoverOnlyByItsLength) {
   Cluster cluster;
   const Handover handover(cluster, 10s);
@@ -117,9 +117,7 @@ TEST(WholeOutage, OfTheFrontendsDelaysAHandoverOnlyByItsLength) {
   for (SequencerHost& sequencer : cluster.sequencers()) sequencer.start();
   cluster.await(cluster.add_client().read(leases::Get{"printer"}));
   const Duration outage = cluster.world().now() - began;
-  const bool on_time = handover.is_done_within(outage + 100ms);
-  ASSERT_TRUE(handover.is_done_within(outage + 600ms));
-  KNOWN_ISSUE(on_time);
+  EXPECT_TRUE(handover.is_done_within(outage + 100ms));
 }
 
 TEST(WholeOutage, StatusShowsThatLeaseTimeAwaitsTheSearch) {

@@ -348,6 +348,26 @@ struct ConfirmPrincipal : Target {
   }
 };
 
+struct RivalTime : Target {
+  Millis time{};
+
+  void declare(CLI::App& app) {
+    Target::declare(app);
+    time = leases::kDefaultRivalTime;  // The help shows the value that it has now.
+    add_duration(app, "--set", time, "From 0s to 60s. Without this, it shows the present time");
+    time = Millis::min();
+  }
+  [[nodiscard]] Exit run(const Options& options) const {
+    const auto wanted = time == Millis::min() ? std::nullopt : std::optional(time);
+    Result<Millis> present = AdminSession(options, timeout).administrator.rival_time(name, wanted);
+    if (!present && present.failure().message == leases::kMalformedRequest)
+      throw Error("{}", leases::kNeedsFinalize);
+    if (!present) return report(options, present.failure());
+    print(options, {{"name", name}, {"rival_time_ms", present.value().count()}});
+    return Exit::kDone;
+  }
+};
+
 struct RevokePrincipal : Target {
   [[nodiscard]] Exit run(const Options& options) const {
     AdminSession session(options, timeout);
@@ -373,6 +393,8 @@ void add_principals(Commands& commands) {
   commands.add<ListAll>("principals", "Show each principal's rights, quotas and use");
   commands.add<Add>("add-principal", "Make a principal, and a key file for it");
   commands.add<Set>("set-principal", "Change a principal's quotas, or add or drop rights");
+  commands.add<RivalTime>(
+      "rival-time", "Show or set how long a principal's overdue leases hold out against rivals");
   commands.add<RotatePrincipal>("rotate-principal", "Give a principal a new key");
   commands.add<WriteKey>("write-principal-key", "Write a principal's current key to a file");
   commands.add<ConfirmPrincipal>("confirm-principal", "Let a key work again after `accept-loss`");

@@ -76,6 +76,10 @@ std::string_view add_principal_change(Details& details, const Administer& reques
         details.add("grace", shorten.left);
         return "shorten-grace";
       },
+      [&](const Administer::RivalTime& rival) {
+        details.add("time", rival.time.value());
+        return "rival-time";
+      },
       [](Administer::Remove) { return "revoke-principal"; },
       [](Administer::ConfirmKey) { return "confirm-principal"; },
   };
@@ -127,7 +131,8 @@ void note_action(State& state, const Lane& lane, const Operation& operation, con
     state.actions.record(kind, subject, details.text(), lane.witness.actor());
   };
   if (const auto* request = std::get_if<Administer>(&operation)) {
-    if (!std::holds_alternative<Principal>(result)) return;
+    const auto* rival = std::get_if<Administer::RivalTime>(&request->change);
+    if (rival != nullptr ? !rival->time : !std::holds_alternative<Principal>(result)) return;
     Details details;
     const std::string_view kind = add_principal_change(details, *request);
     state.actions.record(kind, request->principal, details.text(), lane.witness.actor());

@@ -12,7 +12,8 @@ namespace tidelock::leases {
 // hears calls for its name. A lease keeps this in its `alarm`, which is zero if it has no rival.
 class Challenge {
  public:
-  static constexpr Millis kMostPerCall = 1s;  // What one call proves.
+  // What one call proves. With it, four calls prove the default time, however slow each is.
+  static constexpr Millis kMostPerCall = 1500ms;
 
   Challenge(LeaseTime now, Millis left)
       : heard_at_(std::chrono::floor<Millis>(now.time_since_epoch())), left_(left) {}

@@ -104,6 +104,7 @@ Result PrincipalTable::apply(const Administer& request) {
           [&](Administer::Remove) { return remove(*found->second); },
           [&](Administer::ShortenGrace change) { return shorten_grace(*found->second, change); },
           [&](Administer::ConfirmKey change) { return confirm(*found->second, change); },
+          [&](Administer::RivalTime rival) { return set_rival_time(*found->second, rival.time); },
       },
       request.change);
 }
@@ -196,6 +197,16 @@ Result PrincipalTable::confirm(const Account& account, Administer::ConfirmKey ch
   return describe(confirmed);
 }
 
+Result PrincipalTable::set_rival_time(const Account& account, std::optional<Millis> time) {
+  const PrincipalId id = principal_of(account.credential);
+  if (time) std::erase_if(rival_times_, [&](RivalTime it) { return it.principal == id; });
+  if (time && time != kDefaultRivalTime) {
+    rival_times_.insert(std::ranges::lower_bound(rival_times_, id, {}, &RivalTime::principal),
+                        {id, *time});
+  }
+  return WaitLeft{rival_time(id)};
+}
+
 void PrincipalTable::give_default_fleet_quota() {
   const auto found = by_id_.find(1);
   if (found == by_id_.end() || found->second->amendments > 0) return;
@@ -261,6 +272,7 @@ const Account& PrincipalTable::index(const Account& account) {
 // waiters can no longer poll, so their places lapse, and the patrol evicts its clients.
 Result PrincipalTable::remove(const Account& account) {
   Result removed = describe(account);
+  set_rival_time(account, kDefaultRivalTime);
   by_id_.erase(principal_of(account.credential));
   by_name_.erase(account.name);
   rows_.remove(account);

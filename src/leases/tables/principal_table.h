@@ -94,6 +94,7 @@ class PrincipalTable {
   Result rotate(const Account& account, const Administer::Rotate& change);
   Result shorten_grace(const Account& account, Administer::ShortenGrace change);
   Result confirm(const Account& account, Administer::ConfirmKey change);
+  Result set_rival_time(const Account& account, std::optional<Millis> time);
   const Account& index(const Account& account);
   Result remove(const Account& account);
   [[nodiscard]] Principal describe(const Account& account) const;

@@ -2,29 +2,39 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "base/time.h"
 #include "protocol/batch.h"
 
 namespace tidelock::nopaxos {
 
-// The clock that a sequencer puts in its batches. A lease may always last longer than its TTL, so
-// this clock loses time whenever the service keeps holders from renewing:
+// How holders fare, as Doubt sees it.
+enum class Service : std::uint8_t {
+  kNormal,
+  kStrained,    // Some may be unheard, perhaps for good.
+  kRecovering,  // Some may be unheard, from an outage that is ending.
+  kDown,        // Nobody is heard.
+};
+
+// The clock that a sequencer puts in its batches. It runs at full speed while anybody is served:
 //
 // - It stands still while nothing is saved and answered. The stamps of an outage are saved in the
 //   end, and their readings would count against every lease. It also begins that way, or each
 //   session of an outage would take its share.
 // - It skips a pause of this process. A sequencer that gets a moment of CPU now and then saves a
 //   tick each time, but serves hardly any holder.
-// - It runs slowly while the frontends do not serve due renewals. It does not stop then, so a dead
-//   holder's lease passes on even in an overload that never ends.
+// - Time is in doubt while the service is, and once the renewals' last save is too long ago.
+//
+// Before cluster version 4 a batch cannot say that it is in doubt. The clock then leaves that time
+// out instead, but for enough that a dead holder's lease passes on in a strain that never ends.
 class ServiceClock {
  public:
-  // Several ticks, so that a late save does not stop the clock.
+  // Several ticks, so that a late save raises no doubt.
   static constexpr Duration kRunsAfterSave = 95ms;
-  // For a key's grace, a longer wait for the disks is an outage.
+  // A longer wait for the disks is an outage.
   static constexpr Duration kSlowestSave = 2s;
-  static constexpr std::uint32_t kStopped = ~0U;  // A slowdown that leaves nothing of a turn.
+  static constexpr int kSlowdownBeforeVersion4 = 32;
 
   ServiceClock(Duration least_pause, Instant now)
       : least_pause_(least_pause),
@@ -33,7 +43,7 @@ class ServiceClock {
         runs_until_(now),
         answers_until_(now - kSlowestSave) {}
 
-  [[nodiscard]] Duration read(Instant now) const { return reading_ + served(now) / slowdown_; }
+  [[nodiscard]] Duration read(Instant now) const { return reading_ + counted(now); }
   [[nodiscard]] bool awaits_save(Instant now) const { return now > runs_until_; }
   void note_save(Instant now) {
     restart(now);
@@ -50,13 +60,24 @@ class ServiceClock {
     restart(now);
     patience_ = hears ? kSlowestSave - kRunsAfterSave : 0ns;
   }
-  // Call it at every turn. 1 is full speed.
-  void set_slowdown(std::uint32_t slowdown, Instant now) {
+  // Call it at every turn.
+  void set_service(Service service, Instant now) {
     restart(now);
-    slowdown_ = slowdown;
+    service_ = service;
   }
-  [[nodiscard]] std::uint32_t slowdown() const { return slowdown_; }
+  [[nodiscard]] Service service() const { return service_; }
+  // From now on, batches can say that they are in doubt.
+  void begin_to_mark_doubt(Instant now) {
+    restart(now);
+    marks_doubt_ = true;
+  }
 
+  // For the next batch: whether there has been doubt since the last one. Even a batch with no time
+  // of its own must say so, since it takes over the time of those before it that are lost.
+  [[nodiscard]] bool take_doubt(Instant now) {
+    restart(now);
+    return std::exchange(has_doubt_, false);
+  }
   // For the next batch: the time in which keys could be used, and that neither this clock nor an
   // earlier batch has counted. Small amounts wait, since each makes work for the state machine.
   [[nodiscard]] std::chrono::milliseconds take_withheld(Instant now) {
@@ -74,18 +95,23 @@ class ServiceClock {
 
   // A pause begins only when the next turn is due. But a process that has hardly run since its last
   // pause was not resting.
-  [[nodiscard]] Duration served(Instant now) const {
+  [[nodiscard]] Duration counted(Instant now) const {
+    if (service_ >= (marks_doubt_ ? Service::kDown : Service::kRecovering)) return 0ns;
     const Duration rest =
         std::clamp((since_ - awake_since_ - least_pause_) / 16, 0ns, kLongestRest);
     const Instant end =
         now - since_ > least_pause_ ? since_ + floor<std::chrono::milliseconds>(rest) : now;
-    return std::max(std::min({now, end, runs_until_}) - since_, 0ns);
+    const Instant until = marks_doubt_ ? answers_until_ + patience_ : runs_until_;
+    const bool is_slow = service_ == Service::kStrained && !marks_doubt_;
+    return std::max(std::min({now, end, until}) - since_, 0ns) /
+           (is_slow ? kSlowdownBeforeVersion4 : 1);
   }
   [[nodiscard]] Duration answering(Instant now) const {
     return std::max(std::min(now, answers_until_ + patience_) - since_, 0ns);
   }
   void restart(Instant now) {
-    reading_ += served(now) / slowdown_;
+    reading_ += counted(now);
+    has_doubt_ |= marks_doubt_ && (service_ != Service::kNormal || awaits_save(now));
     answering_ += answering(now);
     if (now - since_ > least_pause_) awake_since_ = now;
     since_ = std::max(since_, now);
@@ -100,7 +126,9 @@ class ServiceClock {
   Instant awake_since_;
   Instant runs_until_;
   Instant answers_until_;
-  std::uint32_t slowdown_ = 1;
+  Service service_ = Service::kNormal;
+  bool marks_doubt_ = false;
+  bool has_doubt_ = false;  // Since the last batch.
 };
 
 }  // namespace tidelock::nopaxos

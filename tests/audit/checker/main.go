@@ -33,11 +33,11 @@ func main() {
 
 	status := 0
 	for _, p := range promises {
-		if err := p.verdictOn(history); fails(err) {
+		if err := p.check(history); err != nil {
 			fmt.Printf("BROKEN  %v: %v\n", p, err)
 			status = 1
 		} else if status == 0 {
-			status = p.tryForgeries(history, err)
+			status = p.tryForgeries(history)
 		}
 	}
 	os.Exit(status)
@@ -49,23 +49,14 @@ func (p promise) String() string {
 	return fmt.Sprintf("%s [%s]", p.name, strings.TrimPrefix(function, "main."))
 }
 
-func fails(verdict error) bool {
-	_, known := verdict.(knownIssue)
-	return verdict != nil && !known
-}
-
-func (p promise) tryForgeries(history History, known error) (status int) {
+func (p promise) tryForgeries(history History) (status int) {
 	for i, forge := range p.forgeries {
-		if !fails(p.check(forge(history))) {
+		if p.check(forge(history)) == nil {
 			fmt.Printf("BLIND   %v: its forgery %d passed\n", p, i)
 			return 1
 		}
 	}
-	if known != nil {
-		fmt.Printf("KNOWN   %v: %v\n", p, known)
-	} else {
-		fmt.Printf("kept    %v (forgeries rejected: %d)\n", p, len(p.forgeries))
-	}
+	fmt.Printf("kept    %v (forgeries rejected: %d)\n", p, len(p.forgeries))
 	return 0
 }
 

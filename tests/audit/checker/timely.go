@@ -17,14 +17,14 @@ var timelyPromises = []promise{
 		neverRevive, hideLease, hideHolder}},
 	{"P7 the floods were more than was served", floodsOverload, []forgery{serveWholeFlood}},
 	{"P8 a dead holder's lease passes on", leasesPassOn, []forgery{passLate, passBehindTheDead, passLateInFlood,
-		passLateInHarmlessFault, passLateAfterProxiesFailed, passNever}},
-	{withinTheFault, faultsBoundTheDelay, []forgery{passLateAfterOutage}},
+		passLateInHarmlessFault, passLateAfterProxiesFailed, passLateInLongTrouble, passNever}},
 	{"P6 but not while it believes", heirsWait, []forgery{passEarly}},
 }
 
 const (
 	soonAfterDeadline = 100 * time.Millisecond
 	behindDeadWaiters = 4 * time.Second
+	inTrouble         = 5 * time.Second // And four round trips.
 	// The probe asks every 5 ms. Of a gap between its answers, what exceeds this is an outage.
 	usualGap = 30 * time.Millisecond
 	// Slow disks or links make every call take up to this long, which is no outage.
@@ -58,21 +58,18 @@ func lateness(h History, succession *Event) (late, outage time.Duration) {
 	return late, outage
 }
 
-// A broken promise that docs/known-issues.md describes.
-type knownIssue struct{ error }
-
-const proxiesIssues = `"A dead holder's lease can pass on many seconds late" and "After most frontends were down"`
-
-// The entries that explain a late handover, by a word of the fault's name. Each explains a delay
-// of up to the fault's length and `more`.
-var knownDelays = []struct {
-	fault, issue string
-	more         time.Duration
+// The faults that make the service doubt that holders are heard, by a word of their names. The doubt
+// outlasts each by up to `more`.
+var troubles = []struct {
+	fault     string
+	more      time.Duration
+	roundTrip time.Duration
 }{
-	{"proxies", proxiesIssues, 1800 * time.Millisecond},
-	{"disks", `"While every sync takes over"`, 0},
-	{"network", `"While every link is slow"`, 0},
-	{"starve", `"In an overload, and in the backlog after an outage"`, 0},
+	{"proxies", 1800 * time.Millisecond, usualGap},
+	{"frontends", 1800 * time.Millisecond, usualGap},
+	{"disks", 0, slowGap},
+	{"network", 0, slowGap},
+	{"starve", 0, usualGap},
 }
 
 // For how much of the succession the nemesis kept up an outage with that word in its name.
@@ -81,14 +78,17 @@ func inflicted(h History, word string, succession *Event) time.Duration {
 	return covered(faults, succession.Sent, succession.Ended)
 }
 
-// The entry that explains this much delay beyond the promise's bound, or "".
-func issueBehind(h History, succession *Event, delay time.Duration) string {
-	for _, known := range knownDelays {
-		if length := inflicted(h, known.fault, succession); length > 0 && delay <= length+known.more {
-			return known.issue
+// Whether trouble explains this lateness. It must be within the promise, and no longer than the doubt.
+func isForTrouble(h History, succession *Event, late, outage time.Duration) bool {
+	bound := boundOf(succession)
+	for _, trouble := range troubles {
+		length := inflicted(h, trouble.fault, succession)
+		promised := bound - soonAfterDeadline + inTrouble + 4*trouble.roundTrip + outage
+		if length > 0 && late <= promised && late <= bound+length+trouble.more {
+			return true
 		}
 	}
-	return ""
+	return false
 }
 
 func boundOf(succession *Event) time.Duration {
@@ -102,57 +102,13 @@ func leasesPassOn(h History) error {
 	if len(h.all("succession")) == 0 {
 		return errors.New("no holder died")
 	}
-	var known []string
 	for _, succession := range h.all("succession") {
-		bound := boundOf(succession)
 		if succession.Token == 0 {
 			return broken("the live waiter never got the lease", succession)
 		}
 		late, outage := lateness(h, succession)
-		if late <= bound+outage {
-			continue
-		}
-		complaint := fmt.Sprintf("it passed on after %v, with outages of %v", late, outage)
-		issue := issueBehind(h, succession, late-bound)
-		if issue == "" {
-			return broken(complaint, succession)
-		}
-		known = append(known, complaint+": see "+issue)
-	}
-	if known != nil {
-		return knownIssue{errors.New(strings.Join(known, "\n  "))}
-	}
-	if len(h.where(func(e *Event) bool { return e.Name == "kill all proxies" })) > 0 {
-		return errors.New("a known issue is gone, so take it out of knownDelays: " + proxiesIssues)
-	}
-	return nil
-}
-
-const withinTheFault = "P8 a fault delays it by no more than its own length"
-
-func faultsBoundTheDelay(h History) error {
-	for _, succession := range h.all("succession") {
-		late, outage := lateness(h, succession)
-		if length := inflicted(h, "", succession); late > boundOf(succession)+outage && late > boundOf(succession)+length {
-			return broken(fmt.Sprintf("it passed on after %v, with faults of %v", late, length), succession)
-		}
-	}
-	return nil
-}
-
-// The verdict on a real history, in which withinTheFault is expected to be broken. Dead waiters hide that.
-func (p promise) verdictOn(h History) error {
-	const issue = `"After most frontends were down"`
-	err := p.check(h)
-	if p.name != withinTheFault {
-		return err
-	}
-	if err != nil {
-		return knownIssue{fmt.Errorf("%w\n  see %s", err, issue)}
-	}
-	for _, succession := range h.all("succession") {
-		if succession.WaiterCount == 0 && inflicted(h, "pause all proxies", succession) > 0 {
-			return errors.New("a known issue is gone, so take it out of verdictOn: " + issue)
+		if late > boundOf(succession)+outage && !isForTrouble(h, succession, late, outage) {
+			return broken(fmt.Sprintf("it passed on after %v, with outages of %v", late, outage), succession)
 		}
 	}
 	return nil
@@ -217,22 +173,22 @@ func passLateInFlood(h History) History {
 	return History{succession, {Op: "fault", Sent: succession.Sent, Ended: succession.Ended, Refused: &refused}}
 }
 
-func passLateBeside(h History, fault string, late time.Duration) History {
+func passLateBeside(h History, fault string, length, late time.Duration) History {
 	forged := forgedSuccession(h, 0, late)
 	began := forged[0].Sent + 1
-	return forged.adding(Event{Op: "fault", Name: fault, Outage: true, Sent: began, Ended: began + int64(time.Second)})
+	return forged.adding(Event{Op: "fault", Name: fault, Outage: true, Sent: began, Ended: began + int64(length)})
 }
 
 func passLateInHarmlessFault(h History) History {
-	return passLateBeside(h, "pause all replicas", 101*time.Millisecond)
+	return passLateBeside(h, "pause all replicas", time.Second, 101*time.Millisecond)
 }
 
-func passLateAfterOutage(h History) History {
-	return passLateBeside(h, "pause all proxies", 1101*time.Millisecond)
+func passLateInLongTrouble(h History) History {
+	return passLateBeside(h, "kill all proxies", time.Minute, inTrouble+4*usualGap+time.Millisecond)
 }
 
 func passLateAfterProxiesFailed(h History) History {
-	return passLateBeside(h, "pause all proxies", 2901*time.Millisecond)
+	return passLateBeside(h, "pause all proxies", time.Second, 2901*time.Millisecond)
 }
 
 func passNever(h History) History {

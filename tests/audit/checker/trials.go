@@ -51,7 +51,7 @@ func judgeTrial(h History) (status int) {
 				return
 			}
 		}
-		status |= p.tryForgeries(h, nil)
+		status |= p.tryForgeries(h)
 	}
 	summarizeTrial(h)
 	eras := erasOf(h)

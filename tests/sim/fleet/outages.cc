@@ -91,10 +91,9 @@ void kill_proxies(FleetRun& run) {
   run.fleet().wake_jobs(Fleet::kTtl / 3);
   run.expect_normal_within(Fleet::kTtl / 3 + kAfterAFault, 4s);
   if (2 * Count <= run.cluster().proxies().size()) return;
-  // Lease time is slow until the sequencer gives the proxies up, and no longer.
-  constexpr Duration kLongestOutage = 30s;
-  run.allow().passing_on = kLongestOutage;
-  run.cluster().run_for(kLongestOutage - 5s);
+  // There is doubt until the sequencer gives the proxies up, so each waiter needs the rival's time.
+  run.allow().passing_on = 5s;
+  run.cluster().run_for(25s);
 }
 
 // As in bench/workloads/proxies-killed.toml. The peak takes a fifth of each proxy's thread, so it

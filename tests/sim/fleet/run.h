@@ -35,8 +35,8 @@ class FleetRun {
     std::uint64_t views = 0;    // A new session begins with a view too.
     // Each runner may send a datagram to this many frontends in vain, on top of its calls.
     std::uint64_t frontends_tried = 0;
-    // From a dead holder's deadline to its waiter's grant. This only keeps the known issues from
-    // growing: FleetReport::keeps_p8a() judges the promise.
+    // From a dead holder's deadline to its waiter's grant. It is mostly tighter than the promise
+    // for trouble, which fleet_test.cc judges.
     Duration passing_on = 1s;
   };
 

@@ -97,7 +97,7 @@ TEST_F(Expiry, IsExcusedWhileTheRunKeepsMostProxiesDownThoughCallsAreServed) {
   EXPECT_THAT(notes.breaches(), ElementsAre("late_expiry"));
 }
 
-TEST_F(Expiry, IsAKnownIssueIfOnlyDeadProxiesExplainIt) {
+TEST_F(Expiry, IsCountedAsOverdueIfOnlyDeadProxiesExplainIt) {
   notes.serving({0, 9000});
   notes.proxies_down({500, 4500});
   notes.saw_held({1990, 1991}, 7);
@@ -108,14 +108,14 @@ TEST_F(Expiry, IsAKnownIssueIfOnlyDeadProxiesExplainIt) {
   EXPECT_EQ(notes.check().known_late_expiries, 0) << "it is a violation now";
 }
 
-TEST_F(Expiry, IsAKnownIssueIfOnlySlowRenewalsExplainIt) {
+TEST_F(Expiry, IsCountedAsOverdueIfOnlySlowRenewalsExplainIt) {
   notes.serving({0, 9000});
   notes.due_renewals({500, 4000}, 5ms, 320ms);
   notes.saw_held({2050, 2051}, 7);
   EXPECT_EQ(notes.check().known_late_expiries, 1);
 }
 
-TEST_F(Expiry, IsNoKnownIssueIfAStallExplainsIt) {
+TEST_F(Expiry, IsNotCountedAsOverdueIfAStallExplainsIt) {
   notes.serving({0, 500});
   notes.serving({4500, 9000});
   notes.saw_held({5900, 5901}, 7);

@@ -1,6 +1,7 @@
 // Leases whose deadlines pass while the batches say that holders may be unheard.
 #include <functional>
 
+#include "leases/versions.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -109,10 +110,10 @@ TEST_F(Overdue, YieldsToACallerThatKeepsTryingAndTellsItWhenToReturn) {
   EXPECT_EQ(census().lease_time, 14s);
 }
 
-TEST_F(Overdue, OneCallProvesAtMostASecondAndACrowdNoMoreThanOneRival) {
+TEST_F(Overdue, RareCallsProveLittleAndACrowdNoMoreThanOneRival) {
   ada.hold("rare", {3s});
   doubt_for(5s);
-  EXPECT_EQ(doubt_for(1min, tries(bob, "rare"), 5s), 20s);
+  EXPECT_EQ(doubt_for(1min, tries(bob, "rare"), 5s), 15s);
   ada.hold("crowded", {3s});
   EXPECT_EQ(doubt_for(
                 1min, [&] { return tries(bob, "crowded")() || tries(cat, "crowded")(); }, kTick),
@@ -210,6 +211,33 @@ TEST_F(Overdue, InDoubtATurnLastsUntilItsWaiterCountsAsSilent) {
   ada.release(lease);
   EXPECT_EQ(doubt_for(1min, confirms(cat, second)), kWaiterSilence);
   EXPECT_LE(std::ranges::count(service.take_called(), first.token), 30);
+}
+
+TEST_F(Overdue, ItsPrincipalSetsTheRivalsTime) {
+  User careful = user_with({.permits = {{Right::kHold}}});
+  const Bytes name = as<Principals>(service.send(ListPrincipals{"default"})).principals.at(0).name;
+  const auto rival_time = [&](std::optional<Millis> time) {
+    return ada.write(Administer{name, Administer::RivalTime{time}});
+  };
+  EXPECT_EQ(as<WaitLeft>(rival_time({})).remaining, 4s);
+  EXPECT_EQ(reason(rival_time(61s)), Reason::kInvalid);
+  EXPECT_EQ(reason(careful.write(Administer{name, Administer::RivalTime{1s}})), Reason::kDenied);
+  EXPECT_EQ(as<WaitLeft>(rival_time(30s)).remaining, 30s);
+  reload();
+  careful.hold("printer", {3s});
+  ada.hold("scanner", {3s});
+  EXPECT_EQ(doubt_for(1min, tries(bob, "scanner")), 5s);
+  EXPECT_EQ(doubt_for(1min, tries(bob, "printer")), 30s);
+
+  as<WaitLeft>(rival_time(0s));
+  careful.hold("plotter", {3s});
+  EXPECT_EQ(doubt_for(1min, tries(bob, "plotter"), kTick), 3s);
+}
+
+TEST(RivalTime, NeedsClusterVersion4) {
+  Service service({}, nopaxos::kVersion3);
+  EXPECT_TRUE(is_unsupported(
+      as<Failed>(User(service).write(Administer{"default", Administer::RivalTime{1s}}))));
 }
 
 TEST_F(Overdue, CanBeAdoptedAtOnce) {

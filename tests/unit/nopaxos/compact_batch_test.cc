@@ -156,11 +156,21 @@ TEST_F(CompactBatch, ThatIsMalformedHasNoRequests) {
   const Bytes third_caller("\x03\x00\x00", 3);
   const Bytes unknown_form = "\x61" + Bytes(12, '\1');
   for (const Bytes& bad : {batch.substr(0, batch.size() - 1), batch + third_caller,
-                           batch + unknown_form, "\x81" + batch.substr(1)}) {
+                           batch + unknown_form, "\x82" + batch.substr(1)}) {
     const ParsedBatch parsed(bad);
     EXPECT_FALSE(parsed.is_whole());
     EXPECT_TRUE(parsed.requests().empty());
   }
+}
+
+TEST_F(CompactBatch, ThatIsInDoubtSaysSoAndIsOtherwiseTheSame) {
+  const Bytes calm(write_sample());
+  writer.mark_in_doubt();
+  const Bytes in_doubt(writer.finish());
+  EXPECT_FALSE(is_in_doubt(calm));
+  EXPECT_TRUE(is_in_doubt(in_doubt));
+  EXPECT_EQ(header_of(in_doubt).clock, header_of(calm).clock);
+  EXPECT_EQ(ParsedBatch(in_doubt).requests().size(), ParsedBatch(calm).requests().size());
 }
 
 // From the leader's execution to the sequencer's relay.

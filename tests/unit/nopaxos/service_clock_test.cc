@@ -42,19 +42,39 @@ TEST_F(LeaseTime, SkipsAPauseOfTheSequencer) {
 }
 
 TEST_F(LeaseTime, ASlowdownAppliesOnlyFromItsStartToItsEnd) {
-  clock.set_slowdown(32, now += 40ms);
+  clock.set_service(Service::kStrained, now += 40ms);
   EXPECT_EQ(clock.read(now), 40ms);
   EXPECT_EQ(serve_for(32s), 1s);
-  clock.set_slowdown(1, now += 32ms);
+  clock.set_service(Service::kNormal, now += 32ms);
   EXPECT_EQ(clock.read(now), 40ms + 1s + 1ms);
   EXPECT_EQ(serve_for(1s), 1s);
 }
 
+TEST_F(LeaseTime, FromVersion4RunsAtFullSpeedInDoubtAndSaysSo) {
+  clock.begin_to_mark_doubt(now);
+  for (const Service service : {Service::kStrained, Service::kRecovering, Service::kNormal}) {
+    clock.set_service(service, now);
+    std::ignore = clock.take_doubt(now);
+    EXPECT_EQ(serve_for(1s), 1s);
+    EXPECT_EQ(clock.take_doubt(now), service != Service::kNormal);
+  }
+  clock.set_service(Service::kDown, now);
+  EXPECT_EQ(serve_for(1s), 0s);
+}
+
+TEST_F(LeaseTime, FromVersion4WaitsTwoSecondsInDoubtForTheDisksOfReplicasThatItHears) {
+  clock.begin_to_mark_doubt(now);
+  clock.set_hears_replicas(true, now);
+  EXPECT_FALSE(clock.take_doubt(now += ServiceClock::kRunsAfterSave));
+  EXPECT_TRUE(clock.take_doubt(now += 1min));
+  EXPECT_EQ(clock.read(now), 2s);
+}
+
 TEST_F(LeaseTime, WithholdsAllTheTimeOfServiceThatItDidNotCount) {
-  clock.set_slowdown(4, now);
-  EXPECT_EQ(serve_for(1s), 250ms);
-  clock.set_slowdown(1, now);
-  EXPECT_EQ(clock.take_withheld(now), 750ms);
+  clock.set_service(Service::kStrained, now);
+  EXPECT_EQ(serve_for(8s), 250ms);
+  clock.set_service(Service::kNormal, now);
+  EXPECT_EQ(clock.take_withheld(now), 7750ms);
   for (int i = 0; i < 3000; ++i) clock.note_answer(now += 20ms);
   Duration withheld{};
   for (int i = 0; i < 100; ++i) withheld += clock.take_withheld(now);
@@ -73,14 +93,14 @@ TEST_F(LeaseTime, ATickWithTheMostWithheldIsStillATick) {
 }
 
 TEST_F(LeaseTime, AChangeOfSpeedDoesNotStartAClockThatStandsStill) {
-  clock.set_slowdown(32, now += 1s);
-  clock.set_slowdown(1, now += 1s);
+  clock.set_service(Service::kStrained, now += 1s);
+  clock.set_service(Service::kNormal, now += 1s);
   EXPECT_EQ(clock.read(now + 1s), ServiceClock::kRunsAfterSave);
 }
 
 // A host may read its clock for a message before the sequencer last read it for a stamp.
 TEST_F(LeaseTime, ASaveWithAnEarlierTimeCountsNoTimeTwice) {
-  clock.set_slowdown(2, now + 40ms);
+  clock.set_service(Service::kStrained, now + 40ms);
   clock.note_save(now + 20ms);
   EXPECT_EQ(clock.read(now + 40ms), 40ms);
 }

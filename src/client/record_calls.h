@@ -45,6 +45,8 @@ struct RecordQuery {
   leases::KeyRange keys;
   leases::RecordRevision
       revision;  // A list is at this, and changes are after it. Zero: the newest.
+  // A list that has this many bytes ends with its page, and has `more`.
+  std::size_t enough_bytes = SIZE_MAX;
 };
 
 [[nodiscard]] leases::Problem find_problem_in(const RecordQuery& query);

@@ -23,12 +23,35 @@ With 30 to 75% of datagrams lost, a rival's time of 2 s lost 72 of 360 holders t
 ## The figures
 
 `sim_test --gtest_filter='Contested*'`, seed 1. There are 60 running holders, and half have a waiter. "Slow clock" is the same build at cluster version 3.
-It matches the trial's figures for the old code to 0.1 s where both ran the same fault. Times are the most seconds past a dead holder's deadline, outages included.
+Its figures for dead proxies, floods and slow disks are within 0.1 s of the trial's for the old code. Times are the most seconds past a dead holder's deadline, outages included.
 
-FIGURES
+| fault | waiter: slow clock | the rule | reader: slow clock | the rule | lost, of 60: slow clock | the rule |
+|---|---|---|---|---|---|---|
+| `lost_zone` | 0.1 | 0.1 | 0.1 | 0.1 | 0 | 0 |
+| `one_proxy_flooded` | 0.1 | 0.0 | 0.0 | 0.0 | 0 | 0 |
+| `proxies_dead` | 20.1 | 3.8 | 20.1 | 20.8 | 0 | 0 |
+| `holders_stranded` | 20.1 | 3.8 | 20.1 | 20.8 | 0 | 30 |
+| `all_stranded` | 49.7 | 50.8 | 50.0 | 50.8 | 0 | 0 |
+| `survivor_drops_30` | 10.4 | 4.6 | 10.5 | 10.9 | 0 | 2 |
+| `survivor_drops_70` | 10.4 | 10.8 | 10.5 | 10.8 | 0 | 0 |
+| `flood_drops_a_third` | 11.4 | 3.7 | 11.4 | 11.8 | 0 | 0 |
+| `flood_drops_three_quarters` | 11.4 | 11.7 | 11.4 | 11.8 | 0 | 0 |
+| `urgent_flood` | 12.3 | 5.4 | 12.2 | 12.6 | 0 | 0 |
+| `syncs_of_150_ms` | 4.1 | 2.4 | 3.8 | 2.1 | 0 | 0 |
+| `syncs_of_300_ms` | 10.7 | 4.4 | 10.8 | 6.6 | 0 | 0 |
+| `syncs_of_1_s` | 14.9 | 12.7 | 15.0 | 15.6 | 0 | 0 |
+| `links_of_80_ms` | 2.2 | 2.2 | 2.1 | 1.9 | 0 | 0 |
+| `large_stamps_lost` | 14.9 | 4.2 | 15.0 | 15.0 | 0 | 0 |
+| `flapping_150_150` | 8.3 | 5.9 | 8.3 | 9.0 | 0 | 0 |
+| `flapping_150_70` | 11.1 | 6.6 | 11.1 | 11.8 | 0 | 0 |
+| `blinking_proxies` | 2.7 | 1.0 | 2.8 | 1.0 | 0 | 0 |
+| `firewall` | 7.8 | 7.8 | 7.8 | 7.8 | 60 | 0 |
+| `power_cut` | 6.7 | 6.7 | 6.8 | 6.8 | 0 | 0 |
+
+Every lease that the rule lost had a rival. A second waiter passed the first in 5 of 80 handovers, against 6.
 
 A waiter whose deadline comes as the fault begins is 4 s late, not 2, since its calls count only in doubt. **Readers gain nothing,** and are up to a second later.
-The simulated fleets' overloads, which had doubt for moments, got worse by up to 0.35 s: time in doubt used to count for 1/32, and each batch now counts whole.
+The simulated fleets' overloads, which have doubt only for moments, hand over up to 0.4 s later than before. That was not traced.
 
 ## What the trial had left
 

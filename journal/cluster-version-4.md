@@ -152,6 +152,8 @@ These runs were counted in the same way, on a busier machine, before [datagrams 
 | **all** | **352** | **297, 295** | **461** | **419** |
 | datagrams | 0.30 | 0.26, 0.26 | 0.38 | 0.36 |
 
+With the smaller datagrams, `region-churn` took 408. `region` took 296, and 354 in a run at a load of over 130, in which every link carried more.
+
 | how an answer names its call | verdict |
 |---|---|
 | Each connection once in a datagram, as in a batch | Not built. It saves nothing for a client that has its own connection. |

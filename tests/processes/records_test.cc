@@ -191,19 +191,32 @@ TEST_F(ClusterRecords, AnAcceptedLossFromARunningLeaderSavesWhatItsLastCommitsRe
   jobs().put("k", "confirmed").wait().value();
   await_saved_everywhere();
   Client hasty({.config_file = file, .retry_for = 2s, .resolve_for = 1ms});
-  ASSERT_TRUE(eventually([&] { return bool(hasty.acquire("registered").wait()); }));
+  // From then on it is registered, and has no call out.
+  ASSERT_TRUE(eventually([&] { return bool(hasty.space("jobs").erase("absent").wait()); }));
+  await_saved_everywhere();
   const std::uint8_t leader = *await_health().leader();
-  for (std::uint8_t replica = 0; replica < 5; ++replica) {
-    if (replica != leader) cluster->pause(replica_member(replica));
-  }
+  const auto each_follower = [&](const auto& act) {
+    for (std::uint8_t replica = 0; replica < 5; ++replica) {
+      if (replica != leader) act(replica);
+    }
+  };
+  each_follower([&](std::uint8_t it) { cluster->pause(replica_member(it)); });
   ASSERT_EQ(hasty.space("jobs").put("k", "unproven").wait().failure().code,
             Failure::Code::kUnknown);
-  for (std::uint8_t replica = 0; replica < 5; ++replica) {
-    if (replica != leader) cluster->wipe(replica);
-  }
-  for (std::uint8_t replica = 0; replica < 5; ++replica) {
-    if (replica != leader) run({replica});
-  }
+  // An empty replica that caught up could be chosen in the leader's place.
+  const auto cut_off = [&](bool on) {
+    each_follower([&](auto it) { cluster->cut(replica_member(leader), replica_member(it), on); });
+  };
+  cut_off(true);
+  each_follower([&](std::uint8_t it) { cluster->wipe(it); });
+  each_follower([&](std::uint8_t it) { run({it}); });
+  const std::jthread mender([&] {
+    eventually([&] {
+      return std::ranges::any_of(std::filesystem::directory_iterator(folder.path()),
+                                 [](auto& entry) { return entry.path().extension() == ".jsonl"; });
+    });
+    cut_off(false);
+  });
 
   const std::vector held = accept_loss_and_read_its_file();
   ASSERT_GE(held.size(), 2);  // A second copy of the write undoes one more.

@@ -66,22 +66,22 @@ struct Writing : InSpace {
 };
 
 struct PutRecord : Writing {
-  std::optional<std::string> value;
+  std::string value;
+  CLI::Option* word = nullptr;
   std::string file;
 
   void declare(CLI::App& app) {
     declare_space(app);
     app.add_option("key", key, "Up to 1,024 bytes")->required();
-    auto* word = app.add_option("value", "Up to 65,536 bytes")->type_name(kValue);
-    word->each([this](const std::string& given) { value = given; });
+    word = app.add_option("value", value, "Up to 65,536 bytes")->type_name(kValue);
     app.add_option("--file", file, "Take the value from this file; - is standard input")
         ->type_name("FILE")
         ->excludes(word);
     declare_conditions(app);
   }
   [[nodiscard]] Exit run(const Options& options) const {
-    if (!value && file.empty()) throw Error("give a value, or --file");
-    return commit(options, Commit::Put{key, value ? *value : read_value(file)});
+    if (word->count() == 0 && file.empty()) throw Error("give a value, or --file");
+    return commit(options, Commit::Put{key, file.empty() ? value : read_value(file)});
   }
 };
 

@@ -112,7 +112,7 @@ Result RecordStore::add_space(const Bytes& name, const SpaceQuota& quota, const 
 
 Result RecordStore::change_space(const SpaceRow& space, const RecordWrite& write) {
   const SpaceIndex& index = index_of(space);
-  const auto invalid = [](std::string why) { return Failed{Failed::Reason::kInvalid, why}; };
+  const auto invalid = [](ByteView why) { return Failed{Failed::Reason::kInvalid, Bytes(why)}; };
   if (const auto* compact = std::get_if<RecordWrite::Compact>(&write.step)) {
     if (compact->floor > space.revision) return above_revision(compact->floor, space.revision);
     spaces_.edit(space).floor = std::max(space.floor, compact->floor);

@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kRoomForOtherJobs = 16;
 constexpr std::size_t kBriefJobs = 4;
 // Fewer are done before another thread could have woken.
-constexpr std::size_t kJobsWorthOverlapping = 8;
+constexpr std::size_t kJobsWorthOverlapping = 12;
 
 // Another core wrote its batch, and read its last outputs.
 void prefetch_buffers(const Job& job) {
@@ -58,7 +58,9 @@ bool ExecutionStage::work() {
   if (waiting > 1) prefetch_buffers(jobs_.pending_job(begun_ + 1));
   Job& job = jobs_.pending_job(begun_);
   Desk& desk = desks_[(first_desk_ + begun_) % kDesks];
-  desk.begin(job, begun_ > 0 || waiting >= kJobsWorthOverlapping);
+  // Threads cost CPU. A follower gets its slots in bursts, and needs them only if it never rests.
+  const bool hurries = job.awaited || job.kind == kRead || ++since_rest_ > depth_;
+  desk.begin(job, begun_ > 0 || (hurries && waiting >= kJobsWorthOverlapping));
   ++begun_;
   switch (job.kind) {
     case kApply:
@@ -94,6 +96,7 @@ bool ExecutionStage::work() {
   const bool is_urgent = job.kind != kApply || job.awaited;
   finish_released();
   if (begun_ == kDesks || begun_ == jobs_.pending()) settle();
+  if (!has_work()) since_rest_ = 0;
   return is_urgent;
 }
 

@@ -119,7 +119,8 @@ class ExecutionStage {
   bool drafting_ = false;
   std::array<Desk, kDesks> desks_;  // A ring.
   std::size_t first_desk_ = 0;
-  std::size_t begun_ = 0;  // And not finished.
+  std::size_t begun_ = 0;       // And not finished.
+  std::size_t since_rest_ = 0;  // Jobs that nobody awaited, since there was last no work.
 };
 
 }  // namespace tidelock::nopaxos

@@ -28,7 +28,7 @@ namespace {
 using nopaxos::Entry;
 using nopaxos::Job;
 
-constexpr std::size_t kSlotsPerTurn = 128;
+constexpr std::size_t kSlotsPerTurn = nopaxos::ExecutionStage::kUsualDepth;
 
 std::vector<Entry> entries_after(nopaxos::Slot snapshot, storage::Storage& storage) {
   nopaxos::Recovered recovered = storage.take_recovered();

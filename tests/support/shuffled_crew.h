@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <numeric>
 #include <random>
 #include <vector>
@@ -10,32 +11,39 @@
 
 namespace tidelock::support {
 
-// Has no thread. It runs the lanes in an order that a seed draws, each either before the router
-// goes on or as late as it may.
+// Has no thread. A seed draws the order of the lanes, and how far they get whenever it is called.
 class ShuffledCrew final : public leases::Crew {
  public:
   explicit ShuffledCrew(std::uint64_t seed) : random_(seed) {}
 
-  void start(std::size_t parts, const Work& work) override {
+  void add_round(const Work& work) override {
     ++runs;
-    work_ = &work;
-    left_.resize(parts);
-    std::iota(left_.begin(), left_.end(), 0);
-    std::ranges::shuffle(left_, random_);
-    do_all_but(random_() % (parts + 1));
+    std::vector<std::size_t> parts(kParts + 1);
+    std::iota(parts.rbegin(), parts.rend(), 0);
+    std::shuffle(parts.begin() + 1, parts.end(), random_);
+    rounds_.push_back({&work, std::move(parts)});
   }
-  void finish() override { do_all_but(0); }
+  std::size_t finish_all_but(std::size_t rounds) override {
+    std::size_t calls = random_() % 2 == 0 ? 0 : random_() % (3 * kParts);
+    for (; !rounds_.empty() && (calls > 0 || rounds_.size() > rounds); calls -= calls > 0 ? 1 : 0) {
+      auto& [work, parts] = rounds_.front();
+      (*work)(parts.back());
+      parts.pop_back();
+      if (parts.empty()) rounds_.pop_front();
+    }
+    return rounds_.size();
+  }
 
   std::size_t runs = 0;
 
  private:
-  void do_all_but(std::size_t count) {
-    for (; left_.size() > count; left_.pop_back()) (*work_)(left_.back());
-  }
+  struct Round {
+    const Work* work = nullptr;
+    std::vector<std::size_t> parts;  // The last is next.
+  };
 
   std::mt19937_64 random_;
-  const Work* work_ = nullptr;
-  std::vector<std::size_t> left_;
+  std::deque<Round> rounds_;
 };
 
 }  // namespace tidelock::support

@@ -38,11 +38,7 @@ class InlineBytes {
     release();
     fill(bytes);
   }
-  // `writer` is given room for fewer than kSize bytes, and returns the end of those that it wrote.
-  void write(auto writer) {
-    release();
-    tag_ = static_cast<std::uint8_t>(writer(here_.data()) - here_.data());
-  }
+  void clear() { release(); }
 
   [[nodiscard]] ByteView view() const {
     if (tag_ != kElsewhere) return {here_.data(), tag_};

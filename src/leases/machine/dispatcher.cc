@@ -1,7 +1,7 @@
 #include "leases/machine/dispatcher.h"
 
 #include <algorithm>
-#include <type_traits>
+#include <bit>
 #include <utility>
 
 #include "leases/encode_result.h"
@@ -10,17 +10,8 @@
 namespace tidelock::leases {
 namespace {
 
-constexpr std::size_t kStepsPerRun = 256;  // About seven full slots.
-constexpr std::size_t kStepsWorthACrew = 24;
-
-// Another core has read the room that `items` will grow into, and must give it up first.
-template <class Item>
-void append(std::vector<Item>& items, auto&& item) {
-  constexpr std::size_t kAhead = 6 * kCacheLine;
-  items.emplace_back(std::forward<decltype(item)>(item));
-  for (std::size_t at = 0; at < sizeof(Item); at += kCacheLine)
-    prefetch_line_to_write(&items.back(), kAhead + at);
-}
+constexpr std::size_t kStepsPerRun = 160;  // About five full slots.
+static_assert(Crew::kParts == kSideLanes);
 
 }  // namespace
 
@@ -28,15 +19,13 @@ Dispatcher::Dispatcher(State& state, Scrubber& scrubber, Crew* crew, std::functi
     : state_(state),
       crew_(crew),
       at_rest_(std::move(at_rest)),
-      merger_(state.tables, state.history, scrubber),
-      work_([this](std::size_t part) {
-        Share& share = running_->shares[1 + part];
-        lanes_[1 + part]->run(share.tasks, share.outbox);
-        share.tasks.clear();
-      }) {}
+      merger_(state.tables, state.history, scrubber) {
+  for (Run& run : runs_)
+    run.work = [&lanes = state.lanes, &run](std::size_t part) { do_part(lanes, run, part); };
+}
 
 Dispatcher::~Dispatcher() {
-  if (running_ != nullptr) crew_->finish();
+  if (handed_over_ > 0) crew_->finish_all_but(0);
 }
 
 // `run` gives the reply. Unless all is settled, it must use no side lane.
@@ -55,7 +44,7 @@ void Dispatcher::dispatch(LaneNumber lane, AnyTask&& task, const auto& use) {
   if (lane == kHomeLane || !defers_) {
     return run_now(use, [&] { return state_.lanes[lane].run(task); });
   }
-  append(open_->shares[lane].tasks, std::forward<AnyTask>(task));
+  open_->shares[lane].tasks.add(std::forward<AnyTask>(task));
   open_->steps.emplace_back(lane, use);
 }
 
@@ -72,7 +61,7 @@ void Dispatcher::end_batch(std::optional<LeaseTime> now) {
   out_ = nullptr;
   run_now(Merger::EndBatch{now, defers_}, [] { return ByteView(); });
   if (open_->steps.size() >= kStepsPerRun) return hand_over();
-  if (running_ == nullptr) at_rest_();
+  if (handed_over_ == 0) at_rest_();
 }
 
 void Dispatcher::open_lanes(LeaseTime before, std::size_t requests) {
@@ -127,12 +116,12 @@ void Dispatcher::patrol_home(std::size_t steps) {
 
 void Dispatcher::span_lanes(const Write& write, const Account& account, Client& client) {
   Lanes& lanes = state_.lanes;
-  SpanningTask task{std::get<AcquireAll>(write.operation), write.client, request_->caller, &account,
+  SpanningTask task{std::get<AcquireAll>(write.operation), write.client, request_, &account,
                     client.host};
   for (const AcquireAll::Member& member : task.request.members)
     task.tokens.push_back(lanes.reserve_token(ClaimTables::side_of(ByteView(member.name))));
   const Merger::Store use{request_, &client, write.client, write.number};
-  const PrincipalId owner = principal_of(task.caller.credential);
+  const PrincipalId owner = principal_of(request_->caller.credential);
   if (defers_ && lanes.surely_admit(task.first_lane(), owner, account.policy.quota,
                                     /*may_wait=*/false, task.tokens.size())) {
     open_->last = std::move(task);
@@ -168,35 +157,37 @@ void Dispatcher::keep_alive(const KeepAlive& request, const Policy& policy, cons
 [[gnu::flatten]] void Dispatcher::visit_seats(SeatGroup& group, const Policy& policy,
                                               const KeepAlive& request) {
   const ClaimTables& tables = state_.tables;
-  std::array<std::uint32_t, kLanes> firsts{};
-  for (LaneNumber lane = 0; lane < tables.count(); ++lane) {
-    std::vector<SeatVisit>& visits = open_->shares[lane].visits;
-    if (is_settled()) visits.clear();
-    firsts[lane] = static_cast<std::uint32_t>(visits.size());
-  }
+  std::vector<SeatVisit>& sorted = open_->visits;
+  if (is_settled()) sorted.clear();
   visits_.clear();
-  std::vector<SeatVisit>& all = tables.is_spread() ? visits_ : open_->shares[kHomeLane].visits;
   const Keeping who{request.client, request_->caller.credential, &policy,
-                    begin_keep_alive(group, request, all)};
-  seats_visited_ += all.size();
+                    begin_keep_alive(group, request, tables.is_spread() ? visits_ : sorted)};
+  const auto waiters = static_cast<std::uint32_t>(tables.home().waiters());
+  const auto give = [&](LaneNumber lane, std::size_t first, bool is_last) {
+    const std::span visits = std::span(sorted).subspan(first);
+    seats_visited_ += visits.size();
+    dispatch(lane, SeatTask{who, request_, visits},
+             Merger::Report{request_, &group, &sorted, static_cast<std::uint32_t>(first),
+                            static_cast<std::uint32_t>(visits.size()), waiters, is_last});
+  };
+  if (visits_.empty()) return give(kHomeLane, tables.is_spread() ? sorted.size() : 0, true);
+
   for (const SeatVisit& visit : std::span(visits_).subspan(std::min(visits_.size(), kFewSeats))) {
     const auto& index = tables.home().by_token();
     if (visit.token > tables.spread_after() && tables.home().may_have(visit.token))
       index.prefetch_by_hash(index.hash(visit.token));
   }
-  LaneNumber last = kHomeLane;
-  for (const SeatVisit& visit : visits_) {
-    const LaneNumber lane = tables.lane_of(visit.token);
-    append(open_->shares[lane].visits, visit);
-    last = std::max(last, lane);
-  }
-  const auto waiters = static_cast<std::uint32_t>(tables.home().waiters());
-  for (LaneNumber lane = 0; lane <= last; ++lane) {
-    const std::vector<SeatVisit>& visits = open_->shares[lane].visits;
-    const SeatTask task{who, request_, &visits, firsts[lane],
-                        static_cast<std::uint32_t>(visits.size()) - firsts[lane]};
-    if (task.count > 0 || lane == last)
-      dispatch(lane, task, Merger::Report{task, &group, waiters, lane == last});
+  visited_.clear();
+  unsigned lanes = 0;
+  for (const SeatVisit& visit : visits_)
+    lanes |= 1U << visited_.emplace_back(tables.lane_of(visit.token));
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const auto lane = static_cast<LaneNumber>(std::countr_zero(lanes));
+    const std::size_t first = sorted.size();
+    for (std::size_t i = 0; i < visits_.size(); ++i) {
+      if (visited_[i] == lane) sorted.push_back(visits_[i]);
+    }
+    give(lane, first, std::has_single_bit(lanes));
   }
 }
 
@@ -214,57 +205,59 @@ void Dispatcher::send(ByteView reply, bool is_hashed) {
 }
 
 void Dispatcher::pause() {
-  if (running_ == nullptr) return;
-  wait_for_crew();
-  merge(*std::exchange(running_, nullptr));
-}
-
-void Dispatcher::wait_for_crew() {
-  crew_->finish();
-  if (std::optional<SpanningTask>& last = running_->last) {
-    Outbox& outbox = running_->shares[kHomeLane].outbox;
-    divert_side_lanes(&outbox);
-    outbox.add_reply(last->run(state_.lanes, {}, reply_));
-    divert_side_lanes(nullptr);
-    last.reset();
-  }
-  resume_request();
-}
-
-void Dispatcher::divert_side_lanes(Outbox* outbox) {
-  for (LaneNumber side = 1; side < kLanes; ++side) state_.lanes[side].changes.divert_to(outbox);
-}
-
-// For the report of a crash, once this thread may have run the requests of other slots.
-void Dispatcher::resume_request() {
-  if (out_ != nullptr) request_ != nullptr ? out_->begin_request(*request_) : out_->end_requests();
+  if (handed_over_ == 0) return;
+  merge_all_but(0);
+  at_rest_();
 }
 
 [[gnu::noinline]] void Dispatcher::finish_all() {
-  if (open_->steps.size() >= kStepsWorthACrew) hand_over();
+  if (!open_->steps.empty()) hand_over();
   pause();
-  for (LaneNumber side = 1; side < kLanes; ++side) {
-    Share& share = open_->shares[side];
-    if (!share.tasks.empty()) state_.lanes[side].run(share.tasks, share.outbox);
-    share.tasks.clear();
-  }
-  merge(*open_);
-  resume_request();
 }
 
 void Dispatcher::hand_over() {
-  if (running_ != nullptr) wait_for_crew();
-  at_rest_();
-  before_running_ = count_sides();
-  for (LaneNumber side = 1; side < kLanes; ++side) lanes_[side] = &state_.lanes[side];
-  running_ = std::exchange(open_, open_ == runs_.data() ? &runs_[1] : runs_.data());
-  crew_->start(kSideLanes, work_);
-  merge(*open_);  // The one that the crew had, if any.
+  if (handed_over_++ == 0) last_at_rest_ = count_sides();
+  crew_->add_round(open_->work);
+  if (++open_ == runs_.data() + runs_.size()) open_ = runs_.data();
+  for (const Share& share : open_->shares) share.tasks.prefetch_start();
+  merge_all_but(Crew::kMostRounds - 1);
+}
+
+void Dispatcher::merge_all_but(std::size_t runs) {
+  for (const std::size_t left = crew_->finish_all_but(runs); handed_over_ > left; --handed_over_)
+    merge(runs_[(open_ - runs_.data() + runs_.size() - handed_over_) % runs_.size()]);
+  // For the report of a crash: this thread may have run the requests of other slots.
+  if (out_ != nullptr) request_ != nullptr ? out_->begin_request(*request_) : out_->end_requests();
+}
+
+// Any thread may call this.
+void Dispatcher::do_part(const Lanes& lanes, Run& run, std::size_t part) {
+  if (part < kSideLanes) {
+    const auto side = static_cast<LaneNumber>(1 + part);
+    return lanes[side].run(run.shares[side].tasks, run.shares[side].outbox);
+  }
+  if (!run.last) return;
+  const auto divert_to = [&](Outbox* outbox) {
+    for (LaneNumber side = 1; side < kLanes; ++side) lanes[side].changes.divert_to(outbox);
+  };
+  Outbox& outbox = run.shares[kHomeLane].outbox;
+  Bytes reply;
+  divert_to(&outbox);
+  outbox.add_reply(run.last->run(lanes, {}, reply));
+  divert_to(nullptr);
 }
 
 [[gnu::flatten]] void Dispatcher::merge(Run& run) {
-  if (run.steps.empty()) return;
   for (const Share& share : run.shares) share.outbox.prefetch();
+  // By now these rows may have left the cache again.
+  PrefetchBurst burst;
+  for (const Step& step : run.steps) {
+    if (const auto* store = std::get_if<Merger::Store>(&step.use)) burst.add_row(store->row);
+    const auto* report = std::get_if<Merger::Report>(&step.use);
+    if (report != nullptr && report->is_last) burst.add_row(report->group);
+  }
+  burst.issue();
+  prefetch_bytes(run.visits.data(), run.visits.size() * sizeof(SeatVisit));
   History& history = state_.history;
   for (const auto& [lane, use] : run.steps) {
     const ByteView reply =
@@ -272,14 +265,13 @@ void Dispatcher::hand_over() {
     std::visit([&](const auto& one) { merger_.take(one, reply); }, use);
   }
   run.steps.clear();
-  for (Share& share : run.shares) {
-    share.visits.clear();
-    share.outbox.clear();
-  }
+  run.visits.clear();
+  if (run.last) run.last.reset();
+  for (Share& share : run.shares) share.outbox.clear();
 }
 
 SideTotals Dispatcher::side_totals() const {
-  return running_ != nullptr ? before_running_ : count_sides();
+  return handed_over_ > 0 ? last_at_rest_ : count_sides();
 }
 
 SideTotals Dispatcher::count_sides() const {

@@ -27,17 +27,15 @@ struct SideTotals {
 // Gives tasks to their lanes, and the replies to the Merger.
 //
 // Usually each task runs at once. In a batch that is deferred, only the home lane's do. The side
-// lanes' tasks collect in a run, which the Crew does while the router fills the next one:
-//
-//   router   fill 1 | fill 2 | merge 1, fill 3 | merge 2, fill 4 | ...
-//   crew            | run 1  | run 2           | run 3           | ...
+// lanes' tasks collect in runs. The Crew does each as one round, while the router fills later runs
+// and merges earlier ones.
 //
 // The results are the same either way. See journal/lanes.md.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): it keeps threads apart.
 class Dispatcher {
  public:
   // The state must be between two slots. With no crew, no batch can be deferred. `at_rest` is
-  // called with the lanes at rest, at least once in each batch or run.
+  // called with the lanes at rest: after each batch that is not deferred, and each meeting.
   Dispatcher(State& state, Scrubber& scrubber, Crew* crew, std::function<void()> at_rest);
   Dispatcher(const Dispatcher&) = delete;
   Dispatcher& operator=(const Dispatcher&) = delete;
@@ -81,29 +79,29 @@ class Dispatcher {
     LaneNumber lane = kHomeLane;  // Whose outbox has the reply.
     Merger::Use use;
   };
-  struct alignas(kCacheLine) Share {
-    std::vector<Task> tasks;
-    std::vector<SeatVisit> visits;
-    alignas(kCacheLine) Outbox outbox;
+  struct Share {
+    alignas(kCacheLine) TaskQueue tasks;
+    Outbox outbox;
   };
   struct Run {
     std::array<Share, kLanes> shares;
-    std::vector<Step> steps;
-    std::optional<SpanningTask> last;  // It follows the others.
+    alignas(kCacheLine) std::optional<SpanningTask> last;  // It follows the others.
+    Crew::Work work;
+    alignas(kCacheLine) std::vector<Step> steps;  // Only the router reads these two.
+    std::vector<SeatVisit> visits;
   };
 
-  [[nodiscard]] bool is_settled() const { return running_ == nullptr && open_->steps.empty(); }
+  [[nodiscard]] bool is_settled() const { return handed_over_ == 0 && open_->steps.empty(); }
   template <class AnyTask>
   void dispatch(LaneNumber lane, AnyTask&& task, const auto& use);
   void run_now(const auto& use, const auto& run);
   void write_after_counting(LaneNumber lane, WriteTask& task, const Merger::Store& use);
   void visit_seats(SeatGroup& group, const Policy& policy, const KeepAlive& request);
-  void wait_for_crew();
-  void divert_side_lanes(Outbox* outbox);
-  void resume_request();
   void finish_all();
   void hand_over();
+  void merge_all_but(std::size_t runs);
   void merge(Run& run);
+  static void do_part(const Lanes& lanes, Run& run, std::size_t part);
   [[nodiscard]] SideTotals count_sides() const;
 
   State& state_;
@@ -115,13 +113,12 @@ class Dispatcher {
   bool defers_ = false;
   std::size_t seats_visited_ = 0;
   Bytes reply_;
-  std::array<Run, 2> runs_;
+  std::array<Run, Crew::kMostRounds + 1> runs_;  // A ring.
   Run* open_ = runs_.data();
-  std::vector<SeatVisit> visits_;  // Of the present KeepAlive.
-  SideTotals before_running_;
-  alignas(kCacheLine) Run* running_ = nullptr;  // The crew has this one, and reads these three.
-  std::array<Lane*, kLanes> lanes_{};
-  Crew::Work work_;
+  std::size_t handed_over_ = 0;      // So many before that one are yet to be merged.
+  std::vector<SeatVisit> visits_;    // Of the present KeepAlive,
+  std::vector<LaneNumber> visited_;  // and their lanes.
+  SideTotals last_at_rest_;
 };
 
 }  // namespace tidelock::leases

@@ -13,7 +13,6 @@ namespace {
 constexpr std::size_t kAlarmStepsPerBatch = 8;
 constexpr std::size_t kGangStepsPerBatch = 2;
 constexpr std::size_t kExpiriesPerToken = 2;  // So dead rows cannot pile up.
-constexpr std::size_t kTasksLookedAhead = 48;
 
 }  // namespace
 
@@ -41,7 +40,7 @@ ByteView Lane::run(const OpenTask& task) {
 
 ByteView Lane::run(const SeatTask& task) {
   repeated_.clear();
-  return keeper_.visit(task.who, task.visits());
+  return keeper_.visit(task.who, task.visits);
 }
 
 ByteView Lane::run(const ReadTask& task) {
@@ -88,10 +87,10 @@ ByteView Lane::take_notices() {
   return reply_;
 }
 
-void Lane::run(std::span<Task> tasks, Outbox& outbox) {
+void Lane::run(TaskQueue& tasks, Outbox& outbox) {
   const auto run_one = [&]<class Kind>(const Kind& task) {
     if constexpr (requires { task.request; }) {
-      if (out_ != nullptr) out_->begin_request(*task.request);
+      begin_request(*task.request);
     } else if constexpr (requires { task.out; }) {
       task.out->end_requests();
     } else {
@@ -99,20 +98,14 @@ void Lane::run(std::span<Task> tasks, Outbox& outbox) {
     }
     outbox.add_reply(run(task));
   };
-  for (std::size_t at = 0; at < tasks.size_bytes(); at += kCacheLine)  // Another core wrote them.
-    prefetch_line_to_write(tasks.data(), at);
+  tasks.prefetch();
+  look_ahead(tasks);
   changes.divert_to(&outbox);
-  while (!tasks.empty()) {
-    const std::size_t parts = 1 + (tasks.size() - 1) / kTasksLookedAhead;
-    const std::span some = tasks.first((tasks.size() + parts - 1) / parts);
-    look_ahead(some);
-    for (const Task& task : some) std::visit(run_one, task);
-    tasks = tasks.subspan(some.size());
-  }
+  tasks.take_each(run_one);
   changes.divert_to(nullptr);
 }
 
-void Lane::look_ahead(std::span<Task> tasks) {
+void Lane::look_ahead(TaskQueue& tasks) {
   using Need = ClaimLookahead::Need;
   const Overloaded note{
       [&](WriteTask& write) {
@@ -123,18 +116,15 @@ void Lane::look_ahead(std::span<Task> tasks) {
         burst_.add_line(write.operation.value.data() + write.operation.value.size());
       },
       [&](const SeatTask& seats) {
-        if (seats.count > kFewSeats) return;
-        for (const SeatVisit& visit : seats.visits())
+        if (seats.visits.size() > kFewSeats) return;
+        for (const SeatVisit& visit : seats.visits)
           lookahead_.note(number_, visit.token, visit.hears ? Need::kLine : Need::kDeadline);
       },
       [&](const ReadTask& read) { lookahead_.note_name(number_, read.hash); },
       [](const OpenTask&) {},
       [](const CloseTask&) {},
   };
-  for (const Task& task : tasks) {
-    if (const auto* seats = std::get_if<SeatTask>(&task)) prefetch_line(seats->visits().data());
-  }
-  for (Task& task : tasks) std::visit(note, task);
+  tasks.each(note);
   lookahead_.fetch_all();
 }
 

@@ -2,14 +2,13 @@
 
 #include <array>
 #include <cstddef>
-#include <span>
 
 #include "leases/machine/keeper.h"
 #include "leases/machine/lines.h"
 #include "leases/machine/reads.h"
 #include "leases/machine/registrar.h"
 #include "leases/machine/repeated_reads.h"
-#include "leases/machine/tasks.h"
+#include "leases/machine/task_queue.h"
 #include "leases/tables/change_log.h"
 #include "leases/tables/claim_lookahead.h"
 
@@ -45,12 +44,15 @@ class alignas(kCacheLine) Lane {
   ByteView run(const ReadTask& task);
   ByteView run(CloseTask task);
   ByteView run(PatrolTask task);
-  void run(std::span<Task> tasks, Outbox& outbox);
+  void run(TaskQueue& tasks, Outbox& outbox);
 
   // The next token that it issues is the one after this.
   void count_tokens_from(Token token) {
     issued_ += lead(registrar.revision(), counted_);
     registrar.restore_revision(counted_ = token);
+  }
+  void begin_request(const nopaxos::Request& request) const {  // For the report of a crash.
+    if (out_ != nullptr) out_->begin_request(request);
   }
   void forget_reads() { repeated_.clear(); }  // Must precede any change that is no task's.
 
@@ -62,7 +64,7 @@ class alignas(kCacheLine) Lane {
   Registrar registrar;
 
  private:
-  void look_ahead(std::span<Task> tasks);
+  void look_ahead(TaskQueue& tasks);
   [[nodiscard]] ByteView take_notices();
   // These are in lane_writes.cc. The first four give an empty reply if the write is not so simple.
   [[nodiscard]] const Claim* find_held(const WriteTask& task) const;

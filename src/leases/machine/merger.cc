@@ -14,12 +14,13 @@ Merger::Merger(const ClaimTables& tables, History& history, Scrubber& scrubber)
 }
 
 void Merger::take(const Report& use, ByteView reply) {
-  pause_ = std::max(pause_, take_report(*use.group, use.task.visits(), reply));
+  const std::span visits = std::span(*use.visits).subspan(use.first, use.count);
+  pause_ = std::max(pause_, take_report(*use.group, visits, reply));
   if (!use.is_last) return;
   const std::size_t waiters =
       std::reduce(waiters_.begin() + 1, waiters_.end(), std::size_t{use.waiters_at_home});
   KeptAliveReply room;
-  take(Send{use.task.request, /*is_hashed=*/true},
+  take(Send{use.request, /*is_hashed=*/true},
        finish_keep_alive(*use.group, std::exchange(pause_, {}), waiters, room));
 }
 

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <span>
 #include <variant>
+#include <vector>
 
 #include "leases/machine/scrubber.h"
 #include "leases/machine/seating.h"
@@ -33,8 +34,11 @@ class Merger {
     RequestNumber number;
   };
   struct Report {
-    SeatTask task;
+    const nopaxos::Request* request = nullptr;
     SeatGroup* group = nullptr;
+    const std::vector<SeatVisit>* visits = nullptr;  // It is on `count` of these.
+    std::uint32_t first = 0;
+    std::uint32_t count = 0;
     std::uint32_t waiters_at_home = 0;
     bool is_last = false;  // Of its KeepAlive.
   };

@@ -25,8 +25,8 @@ bool try_to_write_records(State& state, Dispatcher& dispatcher, const Account& a
                           const nopaxos::Caller& caller, const Write& write) {
   const Client* found = state.clients.by_id().find(write.client);
   if (found == nullptr) return false;
-  Client* client = state.clients.begin_newest_write(caller, account.policy.quota, *found,
-                                                    write.number, write.acknowledged);
+  Client* client = state.clients.begin_write(caller, account.policy.quota, *found, write.number,
+                                             write.acknowledged);
   if (client == nullptr) return false;
   dispatcher.store(write, *client, write_records(state, write.operation, nullptr));
   return true;

@@ -24,7 +24,7 @@ Result write_records(State& state, const Operation& operation, const Condition* 
   const auto* records = write != nullptr ? std::get_if<RecordWrite>(&write->operation) : nullptr;
   return records != nullptr && !records->manages_space();
 }
-// For such a write that is valid and allowed. False unless it is its client's newest, with room for
+// For such a write that is valid and allowed. False unless it is the first copy, with room for
 // its result: then it needs a meeting after all.
 [[nodiscard]] bool try_to_write_records(State& state, Dispatcher& dispatcher,
                                         const Account& account, const nopaxos::Caller& caller,

@@ -78,8 +78,8 @@ static_assert(kIsAt<Request, 0, Write> && kIsAt<Request, kKeepAliveTag, KeepAliv
   const Client* found = state_.clients.by_id().find_by_guess(write.client, write.likely_client);
   if (found == nullptr || !is_plainly_valid(write)) return false;
   if (found->guest && write.kind == ShortWrite::Kind::kAcquire) return false;
-  Client* client = state_.clients.begin_newest_write(caller, account_->policy.quota, *found,
-                                                     write.number, write.acknowledged);
+  Client* client = state_.clients.begin_write(caller, account_->policy.quota, *found, write.number,
+                                              write.acknowledged);
   if (client == nullptr) return false;
   write.checks_names = checks_names_;
   dispatcher_.write(write, *account_, *client);
@@ -95,8 +95,8 @@ bool ShortPath::try_to_span(State& state, Dispatcher& dispatcher, const Account&
   if (std::ranges::any_of(all.members, is_home) || !state.lanes.has_spare_tokens()) return false;
   const Client* found = state.clients.by_id().find(write.client);
   if (found == nullptr || found->guest) return false;
-  Client* client = state.clients.begin_newest_write(caller, account.policy.quota, *found,
-                                                    write.number, write.acknowledged);
+  Client* client = state.clients.begin_write(caller, account.policy.quota, *found, write.number,
+                                             write.acknowledged);
   if (client != nullptr) dispatcher.span_lanes(write, account, *client);
   return client != nullptr;
 }

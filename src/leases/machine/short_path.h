@@ -26,7 +26,7 @@ class ShortPath {
   // The kind of `write` becomes kNone, unless `request` is exactly one well-formed ShortWrite.
   void decode(const nopaxos::Request& request, ShortWrite& write);
 
-  // Dispatches the write, if it is plainly valid, is its client's newest, and has room for its
+  // Dispatches the write, if it is plainly valid, is the first copy, and has room for its
   // result. Otherwise answer() must follow; what was done, it does again.
   [[nodiscard]] bool try_to_dispatch(const nopaxos::Request& request, ShortWrite& write);
   // The same for an AcquireAll that is valid and permitted, if the side lanes have all its names.

@@ -16,6 +16,7 @@ using leases::save;
 constexpr std::size_t kMaxRecord = 2 * kWideWindow * nopaxos::kMaxOutputBody;
 
 constexpr std::size_t kChangesSkimmed = 4096;  // Before they are forgotten.
+constexpr std::size_t kPiecesPerPause = 32;
 constexpr std::size_t kRowsAtOnce = 32;
 constexpr std::size_t kPiece = 16 << 10;
 constexpr std::size_t kMostDigested = 15 << 20;  // At once. Each time starts threads.
@@ -209,7 +210,12 @@ void SnapshotWriter::set_aside(ByteView records) {
   }
 }
 
-bool SnapshotWriter::write(Bytes& out) {
+bool SnapshotWriter::write(Bytes& out, absl::FunctionRef<void()> pause) {
+  if (waiting_.empty() && !scanned_.empty()) {
+    give_scanned(out);
+    return false;
+  }
+  turn_to(kHomeLane, out);
   if (!waiting_.empty()) {
     out.append(waiting_.front().view());
     waiting_.pop_front();
@@ -223,7 +229,8 @@ bool SnapshotWriter::write(Bytes& out) {
   if (!std::exchange(has_begun_, true) || has_all_claims_) give_saved();
   if (!has_all_claims_ && !continue_claims(out)) return false;
   if (!sides_.empty()) {
-    if (continue_side_lane(sides_.front(), out)) sides_.pop_front();
+    pause();
+    if (scan_side_lane(sides_.front())) sides_.pop_front();
     return false;
   }
   const bool done =
@@ -240,24 +247,44 @@ bool SnapshotWriter::write(Bytes& out) {
 bool SnapshotWriter::continue_claims(Bytes& out) {
   Bytes rows;
   has_all_claims_ = home_.continue_rows(rows);
-  hand_over(std::move(rows), out);
-  return has_all_claims_ && waiting_.empty();
-}
-
-bool SnapshotWriter::continue_side_lane(SideLane& lane, Bytes& out) {
-  Bytes rows;
-  const bool has_all_rows = lane.saver.continue_rows(rows);
-  if (!rows.empty()) hand_over(of_lane(lane.number, rows), out);
-  if (!has_all_rows) return false;
-  const bool is_done = lane.saver.continue_bounds(kPiece);
-  set_aside(lane);
-  return is_done;
-}
-
-void SnapshotWriter::hand_over(Bytes rows, Bytes& out) {
-  if (rows.size() > 2 * kPiece) return set_aside(rows);
+  if (rows.size() > 2 * kPiece) {
+    set_aside(rows);
+    return false;
+  }
   if (out.empty()) out.swap(rows);  // So this thread never reads them.
   out.append(rows);
+  return has_all_claims_;
+}
+
+bool SnapshotWriter::scan_side_lane(SideLane& lane) {
+  for (std::size_t pieces = 0; pieces < kPiecesPerPause; ++pieces) {
+    Bytes rows;
+    const bool has_all_rows = lane.saver.continue_rows(rows);
+    if (rows.size() > 2 * kPiece) {
+      set_aside(of_lane(lane.number, rows));
+    } else if (!rows.empty()) {
+      scanned_.emplace_back(lane.number, std::move(rows));
+    }
+    if (!has_all_rows) continue;
+    const bool is_done = lane.saver.continue_bounds(kPiece);
+    set_aside(lane);
+    if (is_done) return true;
+  }
+  return false;
+}
+
+void SnapshotWriter::give_scanned(Bytes& out) {
+  auto& [lane, rows] = scanned_.front();
+  turn_to(lane, out);
+  if (out.empty()) out.swap(rows);
+  out.append(rows);
+  scanned_.pop_front();
+}
+
+void SnapshotWriter::turn_to(LaneNumber lane, Bytes& out) {
+  if (std::exchange(lane_, lane) == lane) return;
+  wire::put(out, RecordKind::kLane);
+  wire::put(out, lane);
 }
 
 bool SnapshotWriter::continue_history() {

@@ -29,10 +29,9 @@ class SnapshotWriter {
 
   // Must follow each batch, so that what its changes have saved is kept in small pieces.
   void set_aside();
-  // The same for the side lanes. For this and the next, they must be at rest.
-  void set_aside_side_lanes();
-  // Appends the next piece. Returns true after the last.
-  bool write(Bytes& out);
+  void set_aside_side_lanes();  // The same for those, which must be at rest.
+  // Appends the next piece. Returns true after the last. `pause` brings the side lanes to rest.
+  bool write(Bytes& out, absl::FunctionRef<void()> pause);
 
  private:
   struct alignas(kCacheLine) SideLane {
@@ -46,8 +45,9 @@ class SnapshotWriter {
   void set_aside(ByteView records);
   void set_aside(SideLane& lane);
   bool continue_claims(Bytes& out);
-  bool continue_side_lane(SideLane& lane, Bytes& out);
-  void hand_over(Bytes rows, Bytes& out);
+  bool scan_side_lane(SideLane& lane);
+  void give_scanned(Bytes& out);
+  void turn_to(LaneNumber lane, Bytes& out);
   bool continue_history();
 
   State& state_;
@@ -60,7 +60,9 @@ class SnapshotWriter {
   bool has_begun_ = false;
   bool has_all_claims_ = false;
   ClaimSaver home_{state_.claims, saved_};
-  std::deque<SideLane> sides_;  // Those that are not yet saved.
+  std::deque<SideLane> sides_;                        // Those that are not yet saved.
+  std::deque<std::pair<LaneNumber, Bytes>> scanned_;  // Their rows, many for each pause.
+  LaneNumber lane_ = kHomeLane;                       // As a reader has it by now.
 };
 
 // Fills an empty state.

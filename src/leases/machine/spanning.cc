@@ -8,11 +8,12 @@ ByteView SpanningTask::run(const Lanes& lanes, const Holdings& elsewhere, Bytes&
   const auto lane_of = [&](std::size_t member) -> Lane& {
     return lanes[ClaimTables::side_of(tokens[member])];
   };
+  lane_of(0).begin_request(*logged);
   for (std::size_t member = 0; member < tokens.size(); ++member) {
     lane_of(member).forget_reads();
     lane_of(member).lines.begin_request();
   }
-  const Applicant who{caller, client, account->policy.quota, elsewhere};
+  const Applicant who{logged->caller, client, account->policy.quota, elsewhere};
   const auto grant = [&](std::size_t member, absl::FunctionRef<Token()> issue) {
     Lane& lane = lane_of(member);
     const Witness::Acting acting(lane.witness, who.principal(), host);

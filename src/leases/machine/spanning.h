@@ -11,7 +11,7 @@ namespace tidelock::leases {
 struct SpanningTask {
   AcquireAll request;
   ClientId client;
-  nopaxos::Caller caller;
+  const nopaxos::Request* logged = nullptr;
   const Account* account = nullptr;
   PackedHost host{};
   absl::InlinedVector<Token, kMaxMembers> tokens{};  // Set aside for its members, in their lanes.

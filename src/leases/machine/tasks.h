@@ -3,8 +3,6 @@
 
 #include <cstdint>
 #include <span>
-#include <variant>
-#include <vector>
 
 #include "leases/machine/keeper.h"
 #include "leases/machine/pacing.h"
@@ -37,13 +35,7 @@ struct WriteTask {
 struct SeatTask {
   Keeping who;
   const nopaxos::Request* request = nullptr;
-  const std::vector<SeatVisit>* all_visits = nullptr;
-  std::uint32_t first = 0;
-  std::uint32_t count = 0;
-
-  [[nodiscard]] std::span<const SeatVisit> visits() const {
-    return std::span(*all_visits).subspan(first, count);
-  }
+  std::span<const SeatVisit> visits;
 };
 
 // A Get, an Inspect or a Validate that is valid and permitted. It gives its encoded Result.
@@ -64,7 +56,5 @@ struct SentNotice {
   nopaxos::ConnectionId connection;
   ByteView notice;  // Encoded.
 };
-
-using Task = std::variant<OpenTask, WriteTask, SeatTask, ReadTask, CloseTask>;
 
 }  // namespace tidelock::leases

@@ -103,7 +103,8 @@ Result ClientTable::dismiss(const nopaxos::Caller& caller, ClientId id) {
 }
 
 ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota,
-                               const Write& write, absl::FunctionRef<Result()> execute) {
+                               const Write& write, absl::FunctionRef<Result()> execute,
+                               absl::FunctionRef<void()> settle) {
   const Client* found = find(caller, write.client);
   if (found == nullptr) return refuse(unknown_client());
   if (write.number <= found->acknowledged) return refuse(acknowledged());
@@ -116,7 +117,10 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota
   if (place > write_window(version_)) return too_many();
 
   auto* stored = std::ranges::lower_bound(client.results, write.number, {}, &StoredResult::number);
-  if (stored != client.results.end() && stored->number == write.number) return stored->reply;
+  if (stored != client.results.end() && stored->number == write.number) {
+    if (stored->reply.empty()) settle();
+    return stored->reply;
+  }
   const bool is_far = place > kMaxInFlight;
   if (const std::optional reply = client.reserve.find(write.number, is_far)) return *reply;
 
@@ -149,10 +153,9 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota
   return stored->reply;
 }
 
-[[gnu::flatten]] Client* ClientTable::begin_newest_write(const nopaxos::Caller& caller,
-                                                         const Quota& quota, const Client& found,
-                                                         RequestNumber number,
-                                                         RequestNumber acknowledged) {
+[[gnu::flatten]] Client* ClientTable::begin_write(const nopaxos::Caller& caller, const Quota& quota,
+                                                  const Client& found, RequestNumber number,
+                                                  RequestNumber acknowledged) {
   if (!belongs_to(found, caller) || number <= found.acknowledged) return nullptr;
   Client& client = rows_.edit(found);
   prolong(client, caller);
@@ -163,24 +166,27 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota
         number == acknowledged.next()) {
       client.acknowledged = acknowledged;
       last.number = number;
+      last.reply.clear();
       return &client;
     }
   }
-  return add_newest_write(client, quota, number, acknowledged) ? &client : nullptr;
+  return add_write(client, quota, number, acknowledged) ? &client : nullptr;
 }
 
-[[gnu::noinline]] bool ClientTable::add_newest_write(Client& client, const Quota& quota,
-                                                     RequestNumber number,
-                                                     RequestNumber acknowledged) {
+[[gnu::noinline]] bool ClientTable::add_write(Client& client, const Quota& quota,
+                                              RequestNumber number, RequestNumber acknowledged) {
   acknowledge(client, acknowledged);
-  const bool is_newest = client.reserve.packed.empty() &&
-                         (client.results.empty() || client.results.back().number < number);
-  if (!is_newest || lead(number, client.acknowledged) > write_window(version_) ||
+  auto& results = client.results;
+  auto* const place = results.empty() || results.back().number < number
+                          ? results.end()
+                          : std::ranges::lower_bound(results, number, {}, &StoredResult::number);
+  if (!client.reserve.packed.empty() || (place != results.end() && place->number == number) ||
+      lead(number, client.acknowledged) > write_window(version_) ||
       !has_room(client, &quota, number)) {
     return false;
   }
   results_.add(client.owner());
-  client.results.emplace_back().number = number;
+  (place == results.end() ? results.emplace_back() : *results.emplace(place)).number = number;
   return true;
 }
 

@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include <bit>
+#include <algorithm>
 #include <chrono>
 
 #include "base/background_thread.h"
@@ -11,8 +11,10 @@
 namespace tidelock::server {
 namespace {
 
-// A busy router starts a run about every 25 us, and waking a thread takes longer than that.
-constexpr Duration kLongestSpin = 30us;
+// On a virtual machine, waking a thread costs the router about this much.
+constexpr Duration kLongestSpin = 20us;
+constexpr std::size_t kRoundsForOneThread = 2;
+constexpr std::size_t kRoundsForEachMore = 4;
 
 void relax() {
 #if defined(__x86_64__)
@@ -22,58 +24,87 @@ void relax() {
 #endif
 }
 
-void await_change(const std::atomic<std::uint32_t>& word, std::uint32_t from) {
-  constexpr int kLooksPerReading = 16;
+// False if it gave up.
+bool spin_until(const auto& is_over) {
+  constexpr int kPausesPerLook = 8;
   const auto until = std::chrono::steady_clock::now() + kLongestSpin;
-  do {
-    for (int look = 0; look < kLooksPerReading; ++look, relax()) {
-      if (word.load(std::memory_order_relaxed) != from) return;
-    }
-  } while (std::chrono::steady_clock::now() < until);
-  word.wait(from);
+  while (!is_over()) {
+    if (std::chrono::steady_clock::now() >= until) return false;
+    for (int pause = 0; pause < kPausesPerLook; ++pause) relax();
+  }
+  return true;
 }
 
 }  // namespace
 
 LaneThreads::~LaneThreads() {
-  untaken_ |= kStop;
-  untaken_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
-}
-
-void LaneThreads::start(std::size_t parts, const Work& work) {
-  while (threads_.size() < count_) {
-    Parts own = 0;
-    for (std::size_t part = threads_.size(); part < parts; part += count_) own |= 1U << part;
-    threads_.push_back(start_background_thread([this, own] { serve(own); }));
-    ::pthread_setname_np(threads_.back().native_handle(), "lanes");
+  stopping_ = true;
+  for (Worker& worker : workers_) {
+    if (!worker.thread.joinable()) continue;
+    wake(worker);
+    worker.thread.join();
   }
-  work_ = &work;
-  const Parts all = (1U << parts) - 1;
-  unfinished_.store(all, std::memory_order_relaxed);
-  untaken_ = all;
-  untaken_.notify_all();
 }
 
-void LaneThreads::finish() {
-  while (const Parts parts = untaken_) try_to_do(std::bit_floor(parts));
-  while (const Parts parts = unfinished_) await_change(unfinished_, parts);
+void LaneThreads::add_round(const Work& work) {
+  const std::uint64_t added = added_.load(std::memory_order_relaxed);
+  rounds_[added / kCallsPerRound % kMostRounds] = &work;
+  added_.store(added + kCallsPerRound, std::memory_order_release);
+  const std::size_t waiting = unfinished();
+  std::size_t enough = kRoundsForOneThread;
+  for (Worker& worker : workers_) {
+    if (waiting < enough) return;
+    if (!worker.is_awake) wake(worker);
+    enough = std::min(enough + kRoundsForEachMore, kMostRounds);
+  }
 }
 
-// It takes its own parts first, since their tables' roots are in its cache.
-void LaneThreads::serve(Parts own) {
+std::size_t LaneThreads::finish_all_but(std::size_t rounds) {
+  while (unfinished() > rounds) {
+    if (try_to_work() || spin_until([&] { return unfinished() <= rounds || try_to_work(); }))
+      continue;
+    std::this_thread::yield();  // The thread that it waits for may need this core.
+  }
+  return unfinished();
+}
+
+std::size_t LaneThreads::unfinished() const {
+  return added_.load(std::memory_order_relaxed) / kCallsPerRound - finished_ / kCallsPerRound;
+}
+
+void LaneThreads::wake(Worker& worker) {
+  {
+    const std::lock_guard lock(worker.mutex);
+    worker.is_awake = true;
+  }
+  if (worker.thread.joinable()) return worker.woken.notify_one();
+  worker.thread = start_background_thread([this, &worker] { serve(worker); });
+  ::pthread_setname_np(worker.thread.native_handle(), "lanes");
+}
+
+// All but the first stay only while the rounds are piled up.
+void LaneThreads::serve(Worker& worker) {
   const CrashReporter::Scope scope(reporter_);
-  for (Parts parts = 0; (parts & kStop) == 0; parts = untaken_) {
-    const Parts best = (parts & own) != 0 ? parts & own : parts;
-    best != 0 ? try_to_do(best & -best) : await_change(untaken_, 0);
+  const bool is_first = &worker == &workers_.front();
+  const auto is_needed = [&] { return is_first || unfinished() > kRoundsForOneThread; };
+  while (!stopping_) {
+    if (is_needed() && (try_to_work() || spin_until([&] { return try_to_work(); }))) continue;
+    std::unique_lock lock(worker.mutex);
+    worker.is_awake = false;
+    worker.woken.wait(lock, [&] { return worker.is_awake || stopping_; });
   }
 }
 
 // A lane that throws ends the process, as a failed check does.
-void LaneThreads::try_to_do(Parts part) noexcept {
-  if ((untaken_.fetch_and(~part) & part) == 0) return;
-  (*work_)(std::countr_zero(part));
-  if (unfinished_.fetch_and(~part) == part) unfinished_.notify_one();
+bool LaneThreads::try_to_work() noexcept {
+  std::uint64_t call = begun_;
+  const std::uint64_t part = call % kCallsPerRound;
+  const std::uint64_t must_follow = part == kParts ? call : call - part;
+  if (call >= added_ || finished_ < must_follow) return false;
+  if (!begun_.compare_exchange_strong(call, call + 1)) return true;
+  (*rounds_[call / kCallsPerRound % kMostRounds])(part);
+  ++finished_;
+  return true;
 }
 
 }  // namespace tidelock::server

@@ -85,7 +85,7 @@ TEST_P(SpreadNames, GetTheAnswersOfOneLaneAndTokensInTheSameOrder) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Lanes, SpreadNames, testing::ValuesIn(all_settings()),
+INSTANTIATE_TEST_SUITE_P(, SpreadNames, testing::ValuesIn(all_settings()),
                          testing::PrintToStringParamName());
 
 TEST(MixedFleet, GetsEveryKindOfAnswerAndMeetsEachLimit) {

@@ -18,18 +18,21 @@ using nopaxos::Job;
 class Replay {
  public:
   Replay(const Recording& recording, const Setting& setting, Crew* crew, std::uint64_t seed)
-      : machine(setting.limits, {kSpreadFrom, crew}), recording_(recording), random_(seed) {}
+      : machine(setting.limits, {kSpreadFrom, crew, /*batches_per_meeting=*/0}),
+        recording_(recording),
+        random_(seed) {}
 
   static constexpr std::size_t kSpreadFrom = 10;
 
   void run(std::size_t first, std::size_t end) {
     for (std::size_t next = first; next < end && !testing::Test::HasFailure();) {
       const bool leads = random_() % 4 > 0;
-      for (std::size_t left = 1 + random_() % 120; left > 0 && next < end; --left) {
-        submit_snapshots_job(next);
-        submit(recording_.jobs[next++], leads);
-      }
-      while (stage_.has_work()) {
+      const std::size_t stop = std::min(end, next + 1 + random_() % (leads ? 120 : 800));
+      while (next < stop || stage_.has_work()) {
+        for (; next < stop && stage_.jobs().room() >= 2; submit(recording_.jobs[next++], leads))
+          submit_snapshots_job(next);
+        if (!stage_.has_work()) collect();
+        if (!stage_.has_work()) continue;
         stage_.work();
         if (random_() % 16 == 0) collect();
       }
@@ -128,7 +131,7 @@ TEST_P(AnyCrew, OfOneTwoOrFourThreadsChangesNothing) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Lanes, AnyCrew, testing::ValuesIn(all_settings()),
+INSTANTIATE_TEST_SUITE_P(, AnyCrew, testing::ValuesIn(all_settings()),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -162,7 +162,7 @@ void Dispatcher::keep_alive(const KeepAlive& request, const Policy& policy, cons
   visits_.clear();
   const Keeping who{request.client, request_->caller.credential, &policy,
                     begin_keep_alive(group, request, tables.is_spread() ? visits_ : sorted)};
-  const auto waiters = static_cast<std::uint32_t>(tables.home().waiters());
+  const auto waiters = static_cast<std::uint32_t>(tables.home().lone_waiters());
   const auto give = [&](LaneNumber lane, std::size_t first, bool is_last) {
     const std::span visits = std::span(sorted).subspan(first);
     seats_visited_ += visits.size();

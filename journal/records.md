@@ -67,6 +67,16 @@ The router of the [lanes](lanes.md) runs records itself. A write with `if_held`,
 The running fingerprint hashes 128 rows of each table every 5 ms, which could be 8 MiB of values. So a row keeps a digest of its key and value from when it was made or restored.
 Replicas that store different values differ at once, but a bit that flips in a value in memory shows only after a snapshot has been restored.
 
+One C++ client on a local cluster, with no limit on the rate, by `tests/micro/record_costs`. It is one run, at a load of over 100:
+
+| value | one put; one get, in ms | puts; gets a second (calls at once) | a list, or a watch that catches up |
+|---|---|---|---|
+| 100 bytes | 1.2; 0.4 | 43,000; 73,000 (250) | 50,000 records in 0.4 s |
+| 4 KiB | 3.5; 0.8 | 2,800; 5,900 (25) | 20 MB in 1.2 s |
+| 64 KiB | 7.0; 2.8 | 180; 490 (2) | 26 MB in 1.2 s |
+
+So large values move at 12 MB a second in, and about 20 out. A put of over 850 bytes takes two rounds of syncs. The latency of leases beside a busy space has not been timed.
+
 ## After a loss
 
 Every survivor gets the token above which the new history counts as its revision, and the floor is put there. So stale swaps and watches fail, and no revision falls.

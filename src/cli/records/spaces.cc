@@ -22,6 +22,11 @@ struct ManagingSpace {
   std::string name;
   Access access;
 
+  // A shell often has a client's key in TIDELOCK_KEY, and that could never do this.
+  void declare_access(CLI::App& app) {
+    access.declare(app);
+    app.get_option("--key")->envname("");
+  }
   void declare_quota(CLI::App& app, auto& bytes, auto& rate) {
     app.add_option("name", name, "Up to 64 bytes of printable ASCII, without spaces")->required();
     app.add_option("--max-bytes", bytes, "Its quota. Records may take half, and history the rest")
@@ -30,7 +35,7 @@ struct ManagingSpace {
     app.add_option("--rate", rate, "How many records its commits may guard or change in a second")
         ->type_name("N")
         ->capture_default_str();
-    access.declare(app);
+    declare_access(app);
   }
   [[nodiscard]] Exit change(const Options& options, decltype(RecordWrite::step) step) const {
     api::Administrator admin = access.connect_as_admin(options);
@@ -65,7 +70,7 @@ struct SetSpace : ManagingSpace {
 struct RemoveSpace : ManagingSpace {
   void declare(CLI::App& app) {
     app.add_option("name", name, "It must have no records")->required();
-    access.declare(app);
+    declare_access(app);
     app.footer("Needs the cluster key.");
   }
   [[nodiscard]] Exit run(const Options& options) const {

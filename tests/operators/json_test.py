@@ -65,6 +65,8 @@ class Json(Running):
             get a; get none; get a --waiters; list; list none; validate a 1; validate a {handle.split("-")[0]}
             transfer {other}; redeem {other}; hand-off {third}; adopt {third}; release {handle}; renew {handle}
             cordon i; acquire i; uncordon i; revoke d; revoke none; preempt j; resign none
+            add-space s; add-space s; set-space s --rate 9; put-record s k v; put-record s k v --if-revision 0; spaces
+            get-record s k; get-record s none; list-records s; delete-record s k; add-space t; remove-space t
             status; wait-healthy; failover; wait-healthy; handover; wait-healthy; pass; members; limits
             set-limit max_wait 1h; upgrade status; upgrade finalize; backup copy; check-backup copy; restore copy
             trust-disks; accept-loss; shorten-wait --longest-ttl 1m; init; move-in 0; replace 9
@@ -79,6 +81,7 @@ class Json(Running):
             with self.subTest(line.strip()):
                 self.says(*line.split())
         for line in ("acquire k --hold", "campaign l", "observe c", "watch --initial", "audit trail",
+                     "watch-records s --initial",
                      f"monitor --listen {host}:0", f"gateway --listen {host}:0"):
             with self.subTest(line):
                 self.streams(*line.split())

@@ -148,6 +148,22 @@ What is left, estimated from those figures for `region`:
 
 So no encoding reaches 220 with five copies: the stamps alone take nearly that. The first step also moves no work off the sequencer, which must still sort reads from writes.
 
+## An independent attack
+
+A tester who wrote none of this read the batch's writer and parser, the results by place and the change of version, and ran `tests/promises/trials/finalizing.py` at 1c91f86a.
+Each trial records about 1,500 calls a second from C++, Go and Python, and readers that bypass the log, at 1% loss. **No run gave a wrong answer.** That was before lanes, doubt and records.
+
+| trial | runs | what was reached |
+|---|---|---|
+| `finalize_cut_short` | 13 | The power failed with format 14 on one to five disks. The other replicas and all frontends went back to 0.4.0, and some new ones started late. |
+| `finalize_missed` | 5 | Two replicas missed the finalize, and one then ran 0.4.0 beside compact stamps. The leader died, frontends went back and forth, and random faults and a power cut followed. |
+| `finalize_lost` | 4 | `accept-loss` from the two disks that missed it kept a cordon that only a compact batch had. A backup of the lost history was restored. |
+| `repeated_damage` | 4 | 80 repairs of compact logs, of which 60 were of disks that had been repaired. |
+
+- One further run of `finalize_missed` stopped for good, by the trial's mistake: it cut the power while a replica was still on 0.4.0, and after a power cut every disk is needed. That replica now goes forward first.
+- A replica of 0.4.0 that missed the finalize fetches a snapshot of version 4, stores it, and exits. From then on that release refuses the disk, and this one opens it.
+- The first seven runs of `finalize_cut_short` never cut the power before three disks had the format. The trial now polls without a pause.
+
 ## What is not known
 
 - **The loops' time.** `region` has 30% fewer slots, and `region-churn` 15%, so a third off each loop is unlikely from that alone.

@@ -104,3 +104,29 @@ def await_the_operator(trial):
         time.sleep(8)
     status = trial.servers.cli("status")
     trial.expect("disksAreTrusted", status.returncode == 3 and "trust-disks" in status.stdout, f"status said: {status.stdout[:600]}")
+
+
+def flip_a_byte(disk, dice):
+    """In the segment that was written last, well before its last frames."""
+    segments = [file for file in disk.glob("journal-*") if len(file.read_bytes().rstrip(b"\0")) > 100_000]
+    file = max(segments, key=lambda each: each.stat().st_mtime_ns)
+    data = file.read_bytes()
+    salt = data[192:200]  # Each frame begins with it. A reused file has other frames after the last.
+    at = dice.randrange(192, 192 + (data.rfind(salt) - 192) * 3 // 4)
+    with file.open("r+b") as journal:
+        journal.seek(at)
+        journal.write(bytes([data[at] ^ 1]))
+
+
+def repeated_damage(trial):
+    """After each of four power cuts, every disk has a bad byte. From the second on, that is mostly in a log that was repaired."""
+    servers = trial.servers
+    trial.start_clients()
+    for _ in range(4):
+        with trial.fault("a power cut that damages every disk", outage=True):
+            servers.cut_power()
+            for disk in servers.disks:
+                flip_a_byte(disk, trial.dice)
+            servers.start(servers.servers)
+        time.sleep(2)
+    print("repairs:", sum(log.read_text().count("disk repaired") for log in servers.logs.glob("replica-*.log")), flush=True)

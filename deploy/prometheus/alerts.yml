@@ -168,6 +168,19 @@ groups:
           summary: "The snapshots of {{ $labels.server }} do not keep up with its log."
           runbook: docs/runbook.md#tidelockjournalfilling
 
+      # The trend is of what exceeds the replica's own needs, so a journal that grows is none.
+      - alert: TidelockVolumeFilling
+        expr: |
+          min by (cluster_id, server) (tidelock_replica_volume_free_bytes - tidelock_replica_volume_wanted_bytes) < 0
+          or predict_linear(min by (cluster_id, server)
+            (tidelock_replica_volume_free_bytes - tidelock_replica_volume_wanted_bytes)[6h:5m], 86400) < 0
+            and on (cluster_id, server) tidelock_replica_volume_free_bytes offset 6h
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The volume of {{ $labels.server }} is short of space, or will be within a day."
+          runbook: docs/runbook.md#tidelockvolumefilling
+
       - alert: TidelockServersDisagree
         expr: max by (cluster_id, server) (tidelock_config_matches * tidelock_keys_match) == 0
         for: 15m

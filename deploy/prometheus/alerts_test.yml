@@ -249,6 +249,29 @@ tests:
         eval_time: 20m
         exp_samples: [{labels: '{server="replica-0"}', value: 1}]
 
+  - name: A volume is short of space, or something else fills it, but a journal may grow
+    interval: 1m
+    input_series:
+      - series: 'tidelock_replica_volume_free_bytes{cluster_id="c",server="replica-0"}'
+        values: 1000x480
+      - series: 'tidelock_replica_volume_wanted_bytes{cluster_id="c",server="replica-0"}'
+        values: 2000x480
+      - series: 'tidelock_replica_volume_free_bytes{cluster_id="c",server="replica-1"}'
+        values: 20000-10x480
+      - series: 'tidelock_replica_volume_wanted_bytes{cluster_id="c",server="replica-1"}'
+        values: 2000x480
+      - series: 'tidelock_replica_volume_free_bytes{cluster_id="c",server="replica-2"}'
+        values: 2500-2x480
+      - series: 'tidelock_replica_volume_wanted_bytes{cluster_id="c",server="replica-2"}'
+        values: 2000-2x480
+    promql_expr_test:
+      - expr: &TidelockVolumeFilling count by (server) (ALERTS{alertname="TidelockVolumeFilling",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{server="replica-0"}', value: 1}]
+      - expr: *TidelockVolumeFilling
+        eval_time: 7h
+        exp_samples: [{labels: '{server="replica-0"}', value: 1}, {labels: '{server="replica-1"}', value: 1}]
+
   - name: Duplicates are ordinary, and forgeries are not
     interval: 15s
     input_series:

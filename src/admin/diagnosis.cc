@@ -8,6 +8,7 @@
 #include "admin/repair_diagnosis.h"
 #include "admin/spare_diagnosis.h"
 #include "admin/upgrade.h"
+#include "admin/volume_diagnosis.h"
 #include "config/table.h"
 #include "server/old_cluster_check.h"
 
@@ -64,6 +65,7 @@ class Diagnosis {
     note_failed_probes();
     std::ranges::move(diagnose_proxies(status_, config_), std::back_inserter(findings_));
     std::ranges::move(diagnose_spares(status_, config_), std::back_inserter(findings_));
+    std::ranges::move(diagnose_volumes(status_), std::back_inserter(findings_));
     return std::move(findings_);
   }
 

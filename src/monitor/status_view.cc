@@ -75,6 +75,7 @@ Json replica_json(const ClusterStatus& cluster, std::uint8_t index) {
           {"leases", report.leases},
           {"waiters", report.waiters},
           {"clients", report.clients},
+          {"volume_free_bytes", report.volume ? Json(report.volume->free_bytes) : Json()},
           {"view_changes", to_json(status.view_changes)},
           {"session_changes", to_json(status.session_changes)},
           {"counters", to_json(status.events)}};

@@ -44,6 +44,7 @@ class JournalWriter final : public nopaxos::Journal {
 
   [[nodiscard]] const std::deque<Segment>& segments() const { return end_.segments; }
   [[nodiscard]] const std::deque<std::string>& spares() const { return pool_.spares(); }
+  [[nodiscard]] std::uint64_t file_bytes() const { return pool_.bytes(); }  // Spares included.
   // Zeroes the file's header, unless the file is no longer a spare.
   void blank_spare(const std::string& file);
   // Drops every present segment as soon as a new snapshot allows.

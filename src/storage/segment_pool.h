@@ -24,6 +24,7 @@ class SegmentPool {
   void protect(std::vector<std::string> files) { protected_ = std::move(files); }
   void release();
   [[nodiscard]] const std::deque<std::string>& spares() const { return spare_; }
+  [[nodiscard]] std::uint64_t bytes() const { return files_.size() * layout_.segment_bytes; }
   // A spare file; or, rather than wait for one, a new name.
   [[nodiscard]] std::string take();
   // Gives a file its full size at once, waiting for the disk.

@@ -5,6 +5,7 @@
 #include "admin/members.h"
 #include "admin/operator.h"
 #include "admin/spare.h"
+#include "admin/volume_diagnosis.h"
 #include "admin/zones.h"
 #include "cli/cluster/operating.h"
 #include "config/members.h"
@@ -115,6 +116,10 @@ struct WaitHealthy {
       config = server::with_present_members(config);
     }
     if (obstacle) return fail(options, Exit::kUnavailable, *obstacle);
+    // This is no obstacle, since it may take a rolling restart to enlarge the volumes.
+    for (const server::Finding& finding : server::diagnose_volumes(last)) {
+      warn("{}; {}", finding.problem, finding.advice);
+    }
     if (last.indexes(server::Member::Role::kSequencer).size() == 1) {
       return fail(
           options, Exit::kRefused,

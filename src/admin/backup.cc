@@ -14,6 +14,7 @@
 #include "admin/operator.h"
 #include "admin/roll_call.h"
 #include "base/error.h"
+#include "base/files.h"
 #include "net/descriptor.h"
 #include "seal/key_file.h"
 #include "wire/codec.h"
@@ -240,9 +241,9 @@ Backup take_backup(const config::Config& config, ClusterStatus status, const con
   std::optional<Backup> backup = parse(written, on_progress);
   if (!backup) throw Error("replica {} gave a snapshot that cannot be read", donor);
 
-  net::require(::link(draft.c_str(), file.c_str()), action);
+  net::require(publish_without_replacing(draft.c_str(), file.c_str()), action);
   const net::Descriptor folder(::open(fs::absolute(file).parent_path().c_str(), O_RDONLY), action);
-  net::require(::fsync(folder.get()), action);
+  net::require(fsync_directory(folder.get()), action);
   return std::move(*backup);
 }
 

@@ -15,6 +15,7 @@
 #include "admin/operator.h"
 #include "admin/role_key_files.h"
 #include "base/error.h"
+#include "base/files.h"
 #include "config/table.h"
 #include "leases/validation.h"
 #include "net/clock.h"
@@ -95,8 +96,8 @@ void keep_access(const config::Path& file, const config::Path& draft) {
   const net::Descriptor out(::open(draft.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC),
                             "write " + draft.string());
   // Only root can give a file away. Its owner can still choose among its own groups.
-  std::ignore = ::fchown(out.get(), ::geteuid() == 0 ? old.st_uid : ::geteuid(), old.st_gid);
-  net::require(::fchmod(out.get(), old.st_mode & ACCESSPERMS), "keep the mode of " + file.string());
+  std::ignore = set_owner(out.get(), ::geteuid() == 0 ? old.st_uid : ::geteuid(), old.st_gid);
+  net::require(set_mode(out.get(), old.st_mode & ACCESSPERMS), "keep the mode of " + file.string());
 }
 
 void replace(const config::Path& file, const std::string& text) {

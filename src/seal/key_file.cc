@@ -19,6 +19,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/files.h"
 #include "wire/codec.h"
 
 namespace tidelock::seal {
@@ -145,8 +146,8 @@ std::optional<Owner> other_owner(const std::filesystem::path& file) {
 void keep_group_access(const std::filesystem::path& file, int draft) {
   struct stat status {};
   if (::stat(file.c_str(), &status) != 0 || !is_given_by_root(status)) return;
-  if (::fchown(draft, 0, status.st_gid) != 0 ||
-      ::fchmod(draft, status.st_mode & ACCESSPERMS) != 0) {
+  if (set_owner(draft, 0, status.st_gid) != 0 ||
+      set_mode(draft, status.st_mode & ACCESSPERMS) != 0) {
     fail("keep the group of", file);
   }
 }
@@ -296,7 +297,7 @@ bool write_key_file(const std::filesystem::path& file, std::string_view text,
       ::close(descriptor);
       ::unlink(draft.c_str());
     };
-    if (owner && ::fchown(descriptor, owner->user, owner->group) != 0)
+    if (owner && set_owner(descriptor, owner->user, owner->group) != 0)
       fail("keep the owner of", file);
     keep_group_access(file, descriptor);
     if (::write(descriptor, text.data(), text.size()) != std::ssize(text) ||
@@ -313,7 +314,7 @@ bool write_key_file(const std::filesystem::path& file, std::string_view text,
   const int folder = ::open(absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
   if (folder < 0) fail("sync", file);
   const absl::Cleanup closer = [&] { ::close(folder); };
-  if (::fsync(folder) != 0) fail("sync", file);
+  if (fsync_directory(folder) != 0) fail("sync", file);
   return true;
 }
 

@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "trail/lines.h"
 
 namespace tidelock::trail {
@@ -93,7 +94,7 @@ void FileWriter::begin_file(std::string_view first_line) {
   sync();
   const Path path = file_path(directory_, number_);
   net::require(::rename(draft.c_str(), path.c_str()), "make " + path.string());
-  net::require(::fsync(locked_.get()), "sync " + directory_.string());
+  net::require(fsync_directory(locked_.get()), "sync " + directory_.string());
 }
 
 void FileWriter::append(std::string_view lines) {

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "net/clock.h"
 #include "storage/checksum.h"
 
@@ -249,7 +250,7 @@ void Directory::fail_as_changed(const std::string& file, std::string_view how) c
 void sync_directory(const fs::path& directory) {
   const std::string action = "sync " + directory.string();
   const net::Descriptor opened(::open(directory.c_str(), O_DIRECTORY | O_CLOEXEC), action);
-  net::require(::fsync(opened.get()), action);
+  net::require(fsync_directory(opened.get()), action);
 }
 
 void make_directory(const fs::path& directory) {

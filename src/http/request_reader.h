@@ -2,6 +2,7 @@
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/basic_parser.hpp>
+#include <boost/version.hpp>
 
 #include <cstddef>
 #include <cstdint>
@@ -68,6 +69,9 @@ class RequestReader final : private boost::beast::http::basic_parser</*isRequest
   void on_header_impl(Code&) override {}
   void on_body_init_impl(const boost::optional<std::uint64_t>&, Code&) override {}
   void on_finish_impl(Code&) override {}
+#if BOOST_VERSION >= 109000  // Earlier ones give trailers to on_field_impl().
+  void on_trailer_field_impl(boost::beast::http::field, Text, Text, Code&) override {}
+#endif
 
   std::size_t max_header_bytes_;
   std::size_t max_body_bytes_;

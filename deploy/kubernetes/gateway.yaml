@@ -39,7 +39,8 @@ spec:
           livenessProbe: {httpGet: {scheme: HTTPS, path: /healthz, port: 7481}, timeoutSeconds: 5}
           # New connections go on arriving until every node knows that the pod is leaving.
           lifecycle: {preStop: {exec: {command: [sleep, "5"]}}}
-          resources: {requests: {cpu: 500m, memory: 256Mi}}
+          # For the default --max-connections: 20,000 watchers over TLS take 1.5 GB.
+          resources: {requests: {cpu: 500m, memory: 2Gi}}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -45,7 +45,8 @@ spec:
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
           readinessProbe: {httpGet: {path: /readyz, port: 7479}, periodSeconds: 1}
           livenessProbe: {httpGet: {path: /healthz, port: 7479}, timeoutSeconds: 5}
-          resources: {requests: {cpu: "2", memory: 4Gi}}
+          # For the default limits. See docs/kubernetes.md.
+          resources: {requests: {cpu: "2", memory: 10Gi}}
           securityContext: &confined
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

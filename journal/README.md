@@ -16,6 +16,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [failure-detector](failure-detector.md): seven rules and one end-to-end signal, in place of ten patches.
 - [measured-timeouts](measured-timeouts.md): timeouts that follow round trips, and one kind of backoff.
 - [known-issues-by-cause](known-issues-by-cause.md): frontends say when calls keep being lost, and other mends that new formats allow.
+- [doubt-and-rivals](doubt-and-rivals.md): the clock never slows, and an overdue lease yields to a rival that is heard.
 - [one-rule-for-lease-time](one-rule-for-lease-time.md): a grace and frontends that log their listening, against the slowdown.
 - [needless-failovers](needless-failovers.md): starved and replaying leaders, the order of standing, and the special cases that stayed.
 - [survey](survey.md): finding a leader that can serve under a partial partition (since replaced).
@@ -87,7 +88,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [frontends-on-separate-machines](frontends-on-separate-machines.md): the targets on virtual machines, met and missed, and the rival designs there.
 - [separate-machines](separate-machines.md): slow tunnels, deputies that share the clients, and what limits one group.
 - [a-million-on-separate-machines](a-million-on-separate-machines.md): the second target on virtual machines in three zones, with a lost zone, a power cut and an upgrade.
-- [lanes](lanes.md): a design for execution on several cores, which is not built.
+- [lanes](lanes.md): execution on several cores, with results that depend on the log alone.
 - [cheaper-requests](cheaper-requests.md): what a fleet's mix costs the execution thread; refusals on the short path, and seats that are fetched for a whole batch.
 - [cluster-version-4](cluster-version-4.md): what version 4 changes: compact batches, results by place, and the MTU.
 

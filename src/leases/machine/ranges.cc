@@ -40,7 +40,7 @@ class NameScan {
   void run() {
     const ByteView after = range_.after;
     const ByteView first = lists_ ? after : after.substr(0, after.find('\0'));
-    state_.claims.names().scan(std::max<ByteView>(range_.prefix, first), [&](const Name& name) {
+    state_.tables.scan(std::max<ByteView>(range_.prefix, first), [&](const Name& name) {
       const ByteView text = name.text;
       if (!text.starts_with(range_.prefix) || is_beyond(text)) return false;
       if (const Claim* holder = name.holders.front()) prefetch_row(holder);
@@ -78,7 +78,7 @@ class NameScan {
 
   bool add_summary(const Name& name) {
     if (name.text.view() == range_.after) return true;
-    const LeaseTime now = state_.clock.now;
+    const Now now = state_.clock.now;
     const auto* oldest = std::ranges::find_if(
         name.holders, [&](const Claim* holder) { return !holder->expired(now); });
     HolderRecord record{.name = name.text};
@@ -188,6 +188,7 @@ ByteView encode_answer(const ReadRange& range, const State& state, Bytes& out) {
 }
 
 void LeaseMachine::fetch(const nopaxos::Fetch& fetch, std::vector<Bytes>& pieces) {
+  settle();
   State& state = *state_;
   const std::optional query = wire::decode<Query>(fetch.pull.query);
   const Account* account = state.principals.authenticate(fetch.caller.credential);

@@ -16,7 +16,9 @@
 #include "leases/tables/name.h"
 #include "leases/tables/name_index.h"
 #include "leases/tables/reservation_table.h"
+#include "leases/tables/token_filter.h"
 #include "leases/tables/usage.h"
+#include "leases/tally.h"
 #include "protocol/cluster_config.h"
 
 namespace tidelock::leases {
@@ -34,14 +36,24 @@ void prefetch_to_save(const Claim& claim);
 // Stores the claims, and keeps their indexes in step. It knows none of the rules.
 class ClaimTable {
  public:
-  explicit ClaimTable(const nopaxos::ClusterVersion& version) : version_(version) {}
+  // It is one of `shared_among` that have about as many claims.
+  ClaimTable(const nopaxos::ClusterVersion& version, const Now& now, std::size_t shared_among = 1)
+      : version_(version),
+        now_(now),
+        by_token_(shared_among),
+        places_(shared_among),
+        names_(shared_among) {}
 
   const Claim& add(Name& name, ClaimState&& state, Provenance&& provenance = {});
   // Leaves the name, even with no claim, until forget_if_unused().
   void remove(const Claim& claim);
   void forget_if_unused(Name& name);
 
-  void extend(const Claim& claim, LeaseTime deadline);
+  void extend(const Claim& claim, LeaseTime deadline);  // That ends a lease's challenge.
+  void set_challenge(const Claim& lease, Challenge challenge) {
+    rows_.edit(lease).alarm = challenge.as_alarm();
+  }
+  void count_yield() { ++overdue_.yielded; }
   void revoke(const Claim& claim) { rows_.edit(claim).revoked = true; }
   void set_value(const Claim& claim, ByteView value) { rows_.edit(claim).value = value; }
   // Changes a lease or a ticket in place. It must stay one, with its token and no earlier deadline.
@@ -54,6 +66,9 @@ class ClaimTable {
   void move_in_line(const Claim& place, Stage stage, LeaseTime active_until);
 
   [[nodiscard]] const Claim* find(Token token) const { return by_token_.find(token); }
+  // From now on may_have() knows of the tokens above this one. The table must have none yet.
+  void filter_tokens_after(Token token) { filter_ = TokenFilter(token); }
+  [[nodiscard]] bool may_have(Token token) const { return filter_.may_have(token); }
   [[nodiscard]] const Claim* find_place(const Name& name, ClientId client) const {
     return places_.find({&name, client});
   }
@@ -91,10 +106,10 @@ class ClaimTable {
   }
 
   // The place in line with the earliest alarm, if that is due.
-  [[nodiscard]] const Claim* ringing(LeaseTime now) const;
+  [[nodiscard]] const Claim* ringing() const;
   // Starts to load what the next kAlarmsPrefetched alarms will need, if they are due.
   static constexpr std::size_t kAlarmsPrefetched = 16;
-  void prefetch_ringing(LeaseTime now) const;
+  void prefetch_ringing() const;
   // The expired claim in the lowest row, if one is found. See ExpiryIndex for `misses`. At cluster
   // version 1 it finds all unrecorded claims too, and from version 2 on it finds none of them.
   [[nodiscard]] const Claim* first_to_sweep(LeaseTime now, std::size_t& misses);
@@ -105,6 +120,7 @@ class ClaimTable {
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
   [[nodiscard]] std::size_t waiters() const { return waiters_by_owner_.total(); }
+  [[nodiscard]] const OverdueTally& overdue() const { return overdue_; }
   [[nodiscard]] const Usage& by_owner() const { return by_owner_; }
   [[nodiscard]] const Usage& waiters_by_owner() const { return waiters_by_owner_; }
   [[nodiscard]] const Usage& members_in_line() const { return members_in_line_; }
@@ -145,6 +161,10 @@ class ClaimTable {
   using Party = std::pair<const Name*, ClientId>;
   static Party party_of(const Claim& claim) { return {claim.name, claim.client}; }
 
+  using Alarms = absl::btree_map<std::pair<LeaseTime, Token>, const Claim*>;
+  [[nodiscard]] Alarms::const_iterator next_alarm() const;
+  [[nodiscard]] bool is_due(Alarms::const_iterator alarm) const;
+
   const Claim& index(const Claim& claim);
   void count(const Claim& claim);
   void count_members(const Claim& claim, int change);  // Does nothing unless `claim` is a member.
@@ -155,18 +175,21 @@ class ClaimTable {
   void prefetch_to_sweep(const Swept& claims) const;
 
   const nopaxos::ClusterVersion& version_;
+  const Now& now_;
   Table<Claim> rows_;
   HashIndex<Token, const Claim, &Claim::token> by_token_;
   HashIndex<Party, const Claim, &party_of> places_;
   NameIndex names_;
   GangTable gangs_{version_};
-  absl::btree_map<std::pair<LeaseTime, Token>, const Claim*> alarms_;
+  Alarms alarms_;
   ReservationTable reservations_;
   ExpiryIndex expiries_;
   PositionSet unrecorded_;
   Rows prefetched_due_;
   LeaseTime prefetched_at_;
   Rows prefetched_unrecorded_;
+  TokenFilter filter_;
+  OverdueTally overdue_;
   Usage by_owner_;
   Usage waiters_by_owner_;
   Usage members_in_line_;

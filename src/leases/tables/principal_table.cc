@@ -24,7 +24,7 @@ void save(Bytes& out, Position position, const Account& account) {
   wire::put(out, account);
 }
 
-PrincipalTable::PrincipalTable(const ClientTable& clients, const ClaimTable& claims,
+PrincipalTable::PrincipalTable(const ClientTable& clients, const ClaimTables& claims,
                                const LeaseTime& now, const nopaxos::ClusterVersion& version)
     : clients_(clients),
       claims_(claims),
@@ -53,6 +53,19 @@ const Account* PrincipalTable::find(PrincipalId id) const {
 const Account* PrincipalTable::find(const Bytes& name) const {
   const auto found = by_name_.find(name);
   return found != by_name_.end() ? found->second : nullptr;
+}
+
+Millis PrincipalTable::rival_time(PrincipalId id) const {
+  if (find(id) == nullptr) return 0ms;  // It can renew nothing.
+  const auto found = std::ranges::lower_bound(rival_times_, id, {}, &RivalTime::principal);
+  return found != rival_times_.end() && found->principal == id ? found->time : kDefaultRivalTime;
+}
+
+bool PrincipalTable::restore_rival_times(std::vector<RivalTime> times) {
+  rival_times_ = std::move(times);
+  return std::ranges::is_sorted(rival_times_, {}, &RivalTime::principal) &&
+         std::ranges::all_of(rival_times_,
+                             [](RivalTime it) { return it.time <= kLongestRivalTime; });
 }
 
 Failed PrincipalTable::why_not_in_force(nopaxos::Credential credential) const {
@@ -213,6 +226,7 @@ void PrincipalTable::suspend_all() {
 
 void PrincipalTable::copy_without_graces(const PrincipalTable& predecessor) {
   begin_restore(predecessor.last_id_);
+  rival_times_ = predecessor.rival_times_;
   for (const auto& [name, account] : predecessor.by_name_) {
     Account copy = *account;
     copy.grace_until = now_;
@@ -255,6 +269,10 @@ Result PrincipalTable::remove(const Account& account) {
 
 Principal PrincipalTable::describe(const Account& account) const {
   const PrincipalId id = principal_of(account.credential);
+  const auto in_all_lanes = [&](auto usage) {
+    return static_cast<std::uint32_t>(
+        claims_.sum([&](const ClaimTable& lane) { return (lane.*usage)().of(id); }));
+  };
   return {.name = account.name,
           .credential = account.credential,
           .previous = account.previous,
@@ -263,8 +281,8 @@ Principal PrincipalTable::describe(const Account& account) const {
           .policy = account.policy,
           .amendments = account.amendments,
           .clients = clients_.by_owner().of(id),
-          .leases = claims_.by_owner().of(id),
-          .waiters = claims_.waiters_by_owner().of(id),
+          .leases = in_all_lanes(&ClaimTable::by_owner),
+          .waiters = in_all_lanes(&ClaimTable::waiters_by_owner),
           .results = clients_.results_by_owner().of(id)};
 }
 

@@ -52,8 +52,8 @@ std::optional<RequestReader::Fault> RequestReader::read_some(boost::beast::flat_
     return Fault{Status::kHeadersTooLarge,
                  fmt::format("the URL and headers may have at most {} bytes", max_header_bytes_)};
   }
-  // A recent Beast stops at these by itself, and at a chunk's line after 8 KiB already.
-  const bool is_long_line = error == Reason::bad_chunk_extension && input.size() >= 8 << 10;
+  // A recent Beast stops at these by itself, and at a chunk's line after 4 to 8 KiB.
+  const bool is_long_line = error == Reason::bad_chunk_extension && input.size() >= 4 << 10;
   if (pending > max_header_bytes_ || error == Reason::header_limit || is_long_line) {
     return Fault{Status::kContentTooLarge,
                  fmt::format("a chunk's extensions, or the trailers, may have at most {} bytes",

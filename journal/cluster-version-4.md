@@ -151,7 +151,7 @@ So no encoding reaches 220 with five copies: the stamps alone take nearly that. 
 ## An independent attack
 
 A tester who wrote none of this read the batch's writer and parser, the results by place and the change of version, and ran `tests/promises/trials/finalizing.py` at 1c91f86a.
-Each trial records about 1,500 calls a second from C++, Go and Python, and readers that bypass the log, at 1% loss. **No run gave a wrong answer.** That was before lanes, doubt and records.
+Each trial records about 1,500 calls a second from C++, Go and Python, and readers that bypass the log, at 1% loss. **No run gave a wrong answer.** The last row, and one more run of each of the first three, had the lanes of 923225e2. None had doubt or records.
 
 | trial | runs | what was reached |
 |---|---|---|
@@ -159,6 +159,7 @@ Each trial records about 1,500 calls a second from C++, Go and Python, and reade
 | `finalize_missed` | 5 | Two replicas missed the finalize, and one then ran 0.4.0 beside compact stamps. The leader died, frontends went back and forth, and random faults and a power cut followed. |
 | `finalize_lost` | 4 | `accept-loss` from the two disks that missed it kept a cordon that only a compact batch had. A backup of the lost history was restored. |
 | `repeated_damage` | 4 | 80 repairs of compact logs, of which 60 were of disks that had been repaired. |
+| `finalize_into_lanes` | 3 | A state of over 70,000 leases, so that lanes begin at the finalize. Two replicas missed it, the leader died, and a power cut left one disk empty. |
 
 - One further run of `finalize_missed` stopped for good, by the trial's mistake: it cut the power while a replica was still on 0.4.0, and after a power cut every disk is needed. That replica now goes forward first.
 - A replica of 0.4.0 that missed the finalize fetches a snapshot of version 4, stores it, and exits. From then on that release refuses the disk, and this one opens it.

@@ -5,6 +5,7 @@ import time
 import lab
 from releases import NEW
 from servers import replica_ports, sequencer_ports
+from trials.backlogs import LARGE, start_acquiring
 from trials.histories import move_keys_away, replace_clients
 from trials.mixtures import strike_at_random
 from trials.readers import start_with_readers
@@ -127,6 +128,29 @@ def finalize_missed(trial):
         servers.start(servers.servers)
         succeeds(trial, "backup", lab.FOLDER / "backup")
         succeeds(trial, "check-backup", lab.FOLDER / "backup")
+    finish_the_upgrade(trial)
+
+
+def finalize_into_lanes(trial):
+    """The state is large enough for lanes, so they begin with the new version. Two replicas miss that slot."""
+    servers, record = trial.servers, start_acquiring(trial)
+    lab.need(lab.within(120, lambda: time.sleep(1) or record.read_text().count('"done"') > LARGE), "the state stayed small")
+    with trial.fault("every server goes forward at once", outage=True):
+        restart(servers, servers.servers, NEW)
+        succeeds(trial, "wait-healthy")
+    with trial.fault("two replicas miss finalize, and the leader dies", outage=True):
+        finalize_without(trial, *trial.dice.sample(servers.roles()[1], 2))
+        servers.kill([("replica", servers.leader())])
+        servers.heal()
+        time.sleep(4)
+        servers.start_missing()
+    strike_at_random(trial)
+    with trial.fault("a power cut, after which one disk is empty", outage=True):
+        succeeds(trial, "wait-healthy")
+        servers.cut_power()
+        servers.swap_disk(trial.dice.randrange(5))
+        servers.start(servers.servers)
+        succeeds(trial, "backup", lab.FOLDER / "backup")
     finish_the_upgrade(trial)
 
 

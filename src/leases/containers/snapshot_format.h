@@ -23,8 +23,9 @@
 //   kSideShape       the number of a table in State::each_side_table(), and its TableShape
 //   kSideRow         a Position, such a number, and a row of that table; after its shape
 //   kLanes           a SavedLanes, before any claim; only once the names have been spread
-//   kLane            a lane's number. The claims and bounds that follow are its own; at first,
-//   home's kCountedAccount  a Position and a CountedAccount; only in backups of format 6
+//   kLane            the number of the lane whose claims and bounds follow; at first, home's
+//   kRecordStore     see records/rows.h; only from cluster version 4 on
+//   kCountedAccount  a Position and a CountedAccount; only in backups of format 6
 //
 // The others come in any order. Every index is rebuilt from them.
 #pragma once
@@ -63,8 +64,12 @@ enum class RecordKind : std::uint8_t {
   kRivalTimes,
   kLanes,
   kLane,
-  kLast = kLane
+  kRecordStore,
+  kLast = kRecordStore
 };
+
+// No real count or time comes near this, and below it none can overflow.
+inline constexpr std::int64_t kImplausible = std::int64_t{1} << 62;
 
 using Position = std::uint32_t;  // Of a row in its table.
 

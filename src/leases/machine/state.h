@@ -7,6 +7,7 @@
 #include "leases/limits.h"
 #include "leases/logged_limits.h"
 #include "leases/machine/lanes.h"
+#include "leases/records/record_store.h"
 #include "leases/tables/action_log.h"
 #include "leases/tables/claim_tables.h"
 #include "leases/tables/client_table.h"
@@ -60,7 +61,7 @@ struct State {
   // See dismantle.h.
   bool dismantle() {
     return tables.dismantle() && clients.dismantle() && history.dismantle() &&
-           receipts.dismantle() && groups.dismantle();
+           receipts.dismantle() && groups.dismantle() && records.dismantle();
   }
 
   nopaxos::ClusterConfig config;  // Its version decides which rules apply.
@@ -78,6 +79,7 @@ struct State {
   History history{limits.max_changes, config.version};
   Lanes lanes{tables, {config.version, limits, principals, history}};
   Lookahead lookahead{clients, groups, tables};
+  RecordStore records{clock.now};
 
   // The home lane's. It has all gangs, reservations and cordons, the date and the newest token.
   ClaimTable& claims = tables.home();

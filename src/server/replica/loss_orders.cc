@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "leases/records/record_store.h"
 #include "leases/validation.h"
 #include "protocol/parsed_batch.h"
 #include "server/process/log.h"
@@ -118,8 +119,10 @@ void LossOrders::read_tail(Slot after, Instant now) {
   if ((attempt_.is_source || is_of_later_history) && (is_executing || status.rebuilding)) return;
   if (is_of_later_history) {
     stop_machine_();
-    attempt_.tail = wire::encode(
-        leases::tail_of_snapshot(machine_.cordons(), machine_.principals(), machine_.config()));
+    leases::Tail tail =
+        leases::tail_of_snapshot(machine_.cordons(), machine_.principals(), machine_.config());
+    tail.records.add(machine_.records().as_commits(), leases::FoundIn::kSnapshot);
+    attempt_.tail = wire::encode(tail);
     return;
   }
   if (!attempt_.reader) {
@@ -144,6 +147,10 @@ void LossOrders::read_tail(Slot after, Instant now) {
   if (attempt_.is_source) {
     stop_machine_();
     tail.accounts = machine_.principals();
+    if (status.executed > attempt_.start) {
+      tail.records.add(machine_.records().undoing(tail.records.all), leases::FoundIn::kHistory);
+    }
+    tail.records.add(machine_.records().staged_parts());
   }
   attempt_.tail = wire::encode(tail);
 }

@@ -59,6 +59,7 @@ class MixedFleet {
   Operation usual_operation(Ask& ask);
   Operation rare_operation(Ask& ask);
   GangStep gang_step(Ask& ask);
+  RecordWrite record_write();
   KeepAlive keep_alive(Runner& runner);
   Ask join();
 

@@ -69,7 +69,7 @@ class Json(Running):
             set-limit max_wait 1h; upgrade status; upgrade finalize; backup copy; check-backup copy; restore copy
             trust-disks; accept-loss; shorten-wait --longest-ttl 1m; init; move-in 0; replace 9
             add-principal p p.key --read x; principals; set-principal p --rate 100; rotate-principal p q.key
-            write-principal-key p r.key; confirm-principal p; revoke-principal p; write-role-keys
+            write-principal-key p r.key; rival-time p --set 10s; confirm-principal p; revoke-principal p; write-role-keys
             replica 0; sequencer 0; controller 0; proxy 0; spare 0
             bench brief.toml --config tidelock.toml --timeline timeline.csv; bench-draw timeline.csv
             bench-merge missing.toml --listen {host}:7430; bench-share {host}:no-port

@@ -83,4 +83,5 @@ The stamper's wait for a new session's backlog stays: it is what keeps holders s
 
 - Before `finalize`, waiters fare worse than under 0.4.0 in two cases. Dead proxies are awaited for 60 s, not 30, and again by each sequencer that starts. A large call that keeps being lost stops the clock.
 - A link that is down for 400 ms of each second stops the clock each time, so the rival's 2 s take 4. The old clock was sooner there.
+- The fleet that relapsed under a flood (seed 81400150176) no longer did in 100 runs. Why was not traced.
 - Waiting gangs still poll. One now asks again by its holder's deadline, but it is not told of a release, so a long line of gangs still drains slowly.

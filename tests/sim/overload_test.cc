@@ -174,7 +174,7 @@ TEST(Overload, AFleetSendsNoNeedlessCopiesThoughItsProxiesAreNew) {
 }
 
 TEST(Overload, AFleetStaysNormalThroughoutAFlood) {
-  KNOWN_ISSUE(!misses(drawn_fleet(81400150176, "flood-of-calls"), "the fleet is normal again"));
+  EXPECT_FALSE(misses(drawn_fleet(81400150176, "flood-of-calls"), "the fleet is normal again", 6));
 }
 
 // Half a second of the first proxy's calls reach the second at once.

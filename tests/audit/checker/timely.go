@@ -83,7 +83,7 @@ func isForTrouble(h History, succession *Event, late, outage time.Duration) bool
 	bound := boundOf(succession)
 	for _, trouble := range troubles {
 		length := inflicted(h, trouble.fault, succession)
-		promised := bound - soonAfterDeadline + inTrouble + 4*trouble.roundTrip + outage
+		promised := inTrouble + 4*trouble.roundTrip + outage
 		if length > 0 && late <= promised && late <= bound+length+trouble.more {
 			return true
 		}

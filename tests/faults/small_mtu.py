@@ -29,7 +29,9 @@ class Site(SpreadCluster):
     program = OLD or BINARY
 
     def restart(self, server, program, meanwhile=lambda: None):
-        os.kill(self.pid(*server), signal.SIGKILL)
+        pid = self.pid(*server)
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)  # Until then it has its ports.
         meanwhile()
         self.program = program
         self.run_on(server, *server)

@@ -77,9 +77,12 @@ def work(prefix):
 
 
 def catch_up(index, program):
-    cluster.restart(("replica", index), program, lambda: work(f"away-{index}"))
-    fetched = within(20, lambda: cluster.status()["replicas"][index].get("counters", {}).get("snapshots_fetched"))
-    need(fetched, f"replica {index} fetched no snapshot")
+    """A peer may still have the log, if it has lent a snapshot or its own are slow. Then the replica stays away again."""
+    for turn in range(4):
+        cluster.restart(("replica", index), program, lambda turn=turn: work(f"away-{index}-{turn}"))
+        if within(3, lambda: cluster.status()["replicas"][index].get("counters", {}).get("snapshots_fetched")):
+            return
+    need(False, f"replica {index} fetched no snapshot")
 
 
 def operate(*words, program=BINARY):
@@ -93,8 +96,8 @@ if MIXED:
     operate("backup", FOLDER / "by-new")
     for server in [("sequencer", 0), ("replica", 0), ("replica", 2), ("replica", 3), ("replica", 4)]:
         cluster.restart(server, BINARY)
-    operate("backup", FOLDER / "by-old", program=OLD)
     catch_up(2, OLD)
+    operate("backup", FOLDER / "by-old", program=OLD)
 operate("backup", FOLDER / "backup")
 for turn, order in enumerate(("handover", "failover", "failover")):
     operate(order)

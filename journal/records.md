@@ -21,6 +21,7 @@ A write is also a `LeaseOperation`. So `if_held` and the gateway's idempotency k
 
 **Large commits** go in parts of 850 bytes, each an ordinary write. With a gateway's key, host and condition the request is then under 1,040 bytes, and travels in one datagram at an MTU of 1,280.
 Only the last write has an effect. So silence before it is "not executed", and a lapsed part is simply staged again. Parts are filed under a random id and not under a client, which may be evicted meanwhile.
+A part that finds no room is dropped like a lapsed one. It was first refused as full, but then no `Finish` came to free the other parts: 30 clients that put 60 KB to one key of a 2 MiB space had 64 of 90 puts refused, and blocked all large puts for 10 s.
 
 ## Reads: pages in slices
 

@@ -78,7 +78,7 @@ struct RecordWrite {
     std::uint8_t parts;
     Bytes rest;
   };
-  struct Stage {  // PartStaged. It lapses after kPartLasts.
+  struct Stage {  // PartStaged. It lapses after kPartLasts, or at once if there is no room.
     UploadId upload;
     std::uint8_t index = 0;
     Bytes part;

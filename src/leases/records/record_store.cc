@@ -20,11 +20,15 @@ static_assert(kSpacesPerPage * (kMaxSpaceName + 60) < nopaxos::kMaxOutputBody);
 
 Result RecordStore::apply(const RecordWrite& write, const Condition* condition,
                           const Leases& leases) {
-  if (condition != nullptr && !leases.is_met(*condition)) return not_held(*condition);
+  const SpaceRow* space = find(write.space);
+  if (condition != nullptr && !leases.is_met(*condition)) {
+    const auto* step = std::get_if<RecordWrite::Finish>(&write.step);
+    if (step != nullptr && space != nullptr) remove_parts(*space, *step);
+    return not_held(*condition);
+  }
   if (const auto* add = std::get_if<RecordWrite::Add>(&write.step)) {
     return add_space(write.space, add->quota, leases);
   }
-  const SpaceRow* space = find(write.space);
   if (space == nullptr) return no_such_space(write.space);
   const Overloaded cases{
       [&](const RecordWrite::Finish& step) { return finish(*space, step, leases); },

@@ -87,6 +87,7 @@ class RecordStore {
   Result change_space(const SpaceRow& space, const RecordWrite& write);
   Result stage(const SpaceRow& space, const RecordWrite::Stage& stage);
   Result finish(const SpaceRow& space, const RecordWrite::Finish& finish, const Leases& leases);
+  void remove_parts(const SpaceRow& space, const RecordWrite::Finish& finish);
   Result commit(const SpaceRow& space, const Commit& commit, const Leases& leases);
   [[nodiscard]] Effect effect_of(const SpaceRow& space, const Commit& commit) const;
   std::uint32_t make_changes(const SpaceRow& space, const Commit& commit);

@@ -50,16 +50,19 @@ Version version_of(RecordKey& key, const SavedVersion& saved) {
   return {space, place, &key, revision, created, version, digest, value};
 }
 
+// A part that finds no room is dropped, as if it had lapsed. So its Finish still comes, frees the
+// other parts, and has the commit begin again.
 Result RecordStore::stage(const SpaceRow& space, const RecordWrite::Stage& stage) {
   const Position position = spaces_.position_of(space);
   const std::uint64_t room = std::max<std::uint64_t>(space.quota.bytes / 2, kLeastRoomForParts);
-  if (parts_.count_in(position) * (kMaxCommitPart + kBytesPerVersion) >= room) {
-    return Failed{Failed::Reason::kFull,
-                  fmt::format("the space {} is at its limit of {} bytes of unfinished commits",
-                              space.name, room)};
+  if (parts_.count_in(position) * (kMaxCommitPart + kBytesPerVersion) < room) {
+    parts_.stage({position, stage.upload, stage.index, now_ + kPartLasts, stage.part});
   }
-  parts_.stage({position, stage.upload, stage.index, now_ + kPartLasts, stage.part});
   return PartStaged{};
+}
+
+void RecordStore::remove_parts(const SpaceRow& space, const RecordWrite::Finish& finish) {
+  if (finish.parts > 0) parts_.remove(spaces_.position_of(space), finish.upload);
 }
 
 Result RecordStore::finish(const SpaceRow& space, const RecordWrite::Finish& finish,
@@ -68,9 +71,8 @@ Result RecordStore::finish(const SpaceRow& space, const RecordWrite::Finish& fin
     const auto excess = std::chrono::ceil<Millis>(space.paid_until - (now_ + kBurst));
     return CommitDeferred{.pause = std::max(excess, kLeastPause)};
   }
-  const Position position = spaces_.position_of(space);
-  std::optional<Bytes> encoded = parts_.join(position, finish.upload, finish.parts);
-  if (finish.parts > 0) parts_.remove(position, finish.upload);
+  std::optional encoded = parts_.join(spaces_.position_of(space), finish.upload, finish.parts);
+  remove_parts(space, finish);
   if (!encoded) return CommitDeferred{.lacks_parts = true};
   *encoded += finish.rest;
   charge(space, encoded->size() / kBytesPerRecordOfRate);

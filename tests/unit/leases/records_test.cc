@@ -276,13 +276,37 @@ TEST_F(SmallSpace, PutsStopAtHalfOfTheQuotaButDeletesAndSmallerValuesDoNot) {
 }
 
 TEST_F(SmallSpace, UnfinishedCommitsHaveABound) {
-  Result last = PartStaged{};
-  std::uint64_t staged = 0;
-  while (is<PartStaged>(last) && ++staged < 2000) {
-    last = write({"s", RecordWrite::Stage{{staged}, 0, Bytes(kMaxCommitPart, 'p')}});
-  }
-  EXPECT_THAT(last, FailsAs(Reason::kFull, "unfinished commits"));
+  for (std::uint64_t upload = 1; upload < 2000; ++upload)
+    write({"s", RecordWrite::Stage{{upload}, 0, Bytes(kMaxCommitPart, 'p')}});
+  EXPECT_LE(service.machine.records().staged_parts().size() * kMaxCommitPart, 1 << 20);
   put("small");
+}
+
+TEST_F(SmallSpace, CommitsWhosePartsFindNoRoomAreDeferredAndLeaveNoneBehind) {
+  const Commit large{.changes = {RecordPut{"k", Bytes(30'000, 'v')}}};
+  std::vector<RecordWrite> finishes;
+  for (std::uint64_t upload = 1; upload <= 40; ++upload) {
+    const std::vector steps = steps_of("s", large, {upload});
+    for (const RecordWrite& part : std::span(steps).first(steps.size() - 1))
+      ASSERT_TRUE(is<PartStaged>(write(part)));
+    finishes.push_back(steps.back());
+  }
+  std::size_t deferred = 0;
+  for (const RecordWrite& finish : finishes) {
+    const Result result = write(finish);
+    if (!is<Committed>(result)) deferred += as<CommitDeferred>(result).lacks_parts ? 1 : 0;
+  }
+  EXPECT_TRUE(deferred > 0 && deferred < finishes.size());
+  EXPECT_EQ(list().at(0).version, finishes.size() - deferred);
+  EXPECT_THAT(service.machine.records().staged_parts(), IsEmpty());
+}
+
+TEST_F(SmallSpace, ACommitWhoseConditionFailsLeavesNoPartsBehind) {
+  const std::vector steps = steps_of("s", {.changes = {RecordPut{"k", Bytes(2000, 'v')}}}, {7});
+  write(steps[0]);
+  write(steps[1]);
+  EXPECT_EQ(reason(ada.write(Conditional{{"term", {1}}, steps[2]})), Reason::kConditionFailed);
+  EXPECT_THAT(service.machine.records().staged_parts(), IsEmpty());
 }
 
 TEST_F(SmallSpace, TheQuotaRaisesTheFloorAndTimeNeverDoes) {

@@ -71,14 +71,15 @@ void Log::append(Entry entry) {
   if (const auto* config = config_in(entry)) {
     configs_.push_back({longer.mark.slot, *config});
   }
-  entries_.push_back(
-      {longer, bytes_, std::make_unique<LoggedEntry>(LoggedEntry{longer, std::move(entry)})});
+  entries_.push_back({longer, bytes_, nullptr});
+  entries_.back().logged = std::make_unique<LoggedEntry>(LoggedEntry{longer, std::move(entry)});
   bytes_ += kBytesPerEntry;
 }
 
 void Log::append_batch(ByteView batch) {
   const Prefix longer = tip().extended_by_batch(batch_hash(batch));
-  entries_.push_back({longer, bytes_, spares_.make(longer, batch)});
+  entries_.push_back({longer, bytes_, nullptr});
+  entries_.back().logged = spares_.make(longer, batch);
   bytes_ += kBytesPerEntry + batch.size();
 }
 

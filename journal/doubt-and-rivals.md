@@ -82,6 +82,8 @@ The simulated fleets' overloads, which have doubt only for moments, hand over up
 The stamper's wait for a new session's backlog stays: it is what keeps holders safe before `finalize`, and it gates the unlogged reads.
 
 - Before `finalize`, waiters fare worse than under 0.4.0 in two cases. Dead proxies are awaited for 60 s, not 30, and again by each sequencer that starts. A large call that keeps being lost stops the clock.
+- **P5d is broken where the sequencer hears replicas that have no leader.** The clock takes any wait in which a majority pings for a wait on disks, and runs for 2 s of it. With five real replicas cut from each other for 4 s, a lease lost 1.99 s; under 0.4.0 it lost 0.09 s. The simulator's invariant allows 2 s in every outage, so it missed this.
+  A `Ping` does not say whether its replica is in a view, and a replica whose disk hangs repeats no vote. Either the `Ping` must say so from cluster version 4, or the clock's patience must follow the latest saves. Neither has been tried.
 - A link that is down for 400 ms of each second stops the clock each time, so the rival's 2 s take 4. The old clock was sooner there.
 - The fleet that relapsed under a flood (seed 81400150176) no longer did in 100 runs. Why was not traced.
 - Waiting gangs still poll. One now asks again by its holder's deadline, but it is not told of a release, so a long line of gangs still drains slowly.

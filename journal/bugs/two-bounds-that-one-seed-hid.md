@@ -2,7 +2,7 @@
 
 Both are open. Cluster version 4 changed the simulator's draws, and two stories failed at their fixed seed. Both also fail at version 3 with other seeds.
 Each has a second test that tries seeds until each version misses. The flood keeps its old assertion at version 3 and that seed.
-Smaller datagrams moved the overload's seed too, so its bound must now hold at two of the first six seeds.
+Smaller datagrams moved the overload's seed too, so its bound must now hold at eight of the first twelve seeds.
 
 ## An idle client keeps the timeout of an overload
 

@@ -285,17 +285,17 @@ TEST(OverloadedFrontend, KeepsHoldersSafeAndLeaseTimeRunningAndRecovers) {
   }
 }
 
-// About a third of all seeds miss this bound, by the known issue of the next test. So one seed
+// Up to a third of all seeds miss this bound, by the known issue of the next test. So one seed
 // would pass or fail with any change of timing.
-TEST(OverloadedFrontend, LeavesNoSlowRetriesBehindAtTwoOfTheFirstSixSeeds) {
+TEST(OverloadedFrontend, LeavesNoSlowRetriesBehindAtEightOfTheFirstTwelveSeeds) {
   int met = 0;
-  for (std::uint64_t seed = 0; seed < 6 && met < 2; ++seed) {
+  for (std::uint64_t seed = 0; seed < 12 && met < 8; ++seed) {
     FrontendOverload run(nopaxos::kVersion3, seed);
     run.overload();
     run.recover();
     met += run.figures.latency(0.99) < 20ms ? 1 : 0;
   }
-  EXPECT_EQ(met, 2);
+  EXPECT_EQ(met, 8);
 }
 
 TEST(OverloadedFrontend, LeavesNoSlowRetriesBehind) {

@@ -84,6 +84,9 @@ The stamper's wait for a new session's backlog stays: it is what keeps holders s
 - Before `finalize`, waiters fare worse than under 0.4.0 in two cases. Dead proxies are awaited for 60 s, not 30, and again by each sequencer that starts. A large call that keeps being lost stops the clock.
 - **P5d is broken where the sequencer hears replicas that have no leader.** The clock takes any wait in which a majority pings for a wait on disks, and runs for 2 s of it. With five real replicas cut from each other for 4 s, a lease lost 1.99 s; under 0.4.0 it lost 0.09 s. The simulator's invariant allows 2 s in every outage, so it missed this.
   A `Ping` does not say whether its replica is in a view, and a replica whose disk hangs repeats no vote. Either the `Ping` must say so from cluster version 4, or the clock's patience must follow the latest saves. Neither has been tried.
+- **Behind syncs of 1 s the promise is missed,** at 6 of 10 seeds, and at 8 with smaller datagrams. Crediting 1.5 s for a call had mended only the test's own seed. In a trace, calls reached the log 2 to 3 s apart, and the lease yielded 8.9 s after its deadline, at the first waiter's fourth call.
+  That waiter's turn had ended when its `Confirm` arrived 1.8 s later, so the second waiter was called, and missed its turn too. The first got the name with its next call, 14.7 s late where 13 are allowed.
+  A turn in doubt ends when its waiter counts as silent, which is sooner than such a round trip. A longer turn would let dead waiters cost more. The rule that is missing is probably the lease's own: a turn yields only to a rival that has been heard since.
 - A link that is down for 400 ms of each second stops the clock each time, so the rival's 2 s take 4. The old clock was sooner there.
 - The fleet that relapsed under a flood (seed 81400150176) no longer did in 100 runs. Why was not traced.
 - Waiting gangs still poll. One now asks again by its holder's deadline, but it is not told of a release, so a long line of gangs still drains slowly.

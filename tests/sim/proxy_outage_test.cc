@@ -456,6 +456,16 @@ TEST_F(DeadProxies, AreAwaitedForAMinuteAndNotAgainAfterAFailover) {
   EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
 }
 
+TEST(DeadProxiesBeforeFinalize, DelayAHandoverByHalfAMinuteAtMost) {
+  Cluster cluster({.proxies = 2, .disks_version = nopaxos::kVersion3});
+  const Holders holders(cluster, 10);
+  const Handover handover(cluster);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  const bool in_time = handover.is_done_within(31s);
+  ASSERT_TRUE(handover.is_done_within(62s));
+  KNOWN_ISSUE(in_time);
+}
+
 // A sequencer that starts awaits them anew.
 TEST_F(DeadProxies, DelayAHandoverNoMoreAfterSequencersRestartInTurn) {
   cluster.run_for(32s);

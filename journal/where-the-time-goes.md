@@ -109,6 +109,19 @@ Once they are back, the routers are 90 to 95% busy, and the backlog never drains
 
 So the machines are busy, and the next step is to give the router less to do. [Lanes](lanes.md#what-is-left) lists the ways.
 
+## With doubt and smaller datagrams
+
+d109f0d8 adds [doubt](doubt-and-rivals.md), [smaller datagrams](small-mtus.md) and [compact Forwards](cpu-outside-execution.md). It ran in turn with f495e94c on another such machine, with no wrong answer or lost lease.
+
+| | f495e94c | d109f0d8 |
+|---|---|---|
+| `region-churn`, p99 in ms | 25,318 (the host took 0.9%), 20,903†, 5,062 | 4,891†, 57, 76 |
+| its calls that never completed | 6.1%, 1.2%†, 0.9% | 0.6%†, none, none |
+| `region`, p99 in ms | 63†, 9.1, 12.9 | 115†, 12.1, 9.4 |
+| `region-zone`, slow for, s | not run | 25.8†, 5.0, 7.0 |
+
+The tail of `region-churn` is longer than at 553707e0, but so is that of f495e94c here. So these runs do not show whether those changes cost anything.
+
 ## Not measured
 
 - The time in disk syncs. The journal is written through `io_uring`, so no thread waits for it, and neither the report nor a metric times it.

@@ -13,21 +13,13 @@ constexpr std::size_t kRoomForOtherJobs = 16;
 constexpr std::size_t kBriefJobs = 4;
 // Fewer are done before another thread could have woken.
 constexpr std::size_t kJobsWorthOverlapping = 12;
-constexpr std::size_t kMostBegun = 128;
-// What the machine fetches for so many, some 150 requests, still fits a core's own cache.
-constexpr std::size_t kMostPrepared = 16;
-constexpr std::size_t kMostBytesPrepared = 2500;
 
-const Bytes* batch_of(const Job& job) {
-  const auto* stamped = job.kind == Job::Kind::kApply ? std::get_if<Stamped>(&job.entry) : nullptr;
-  return stamped != nullptr ? &stamped->batch : nullptr;
-}
-
-// Whether the machine may have expected later batches before it does this job.
-bool may_be_passed(const Job& job) {
-  using enum Job::Kind;
-  return batch_of(job) != nullptr || job.kind == kRead || job.kind == kFetch ||
-         job.kind == kContinueSnapshot;
+// Another core wrote its batch, and read its last outputs.
+void prefetch_buffers(const Job& job) {
+  const auto* stamped = std::get_if<Stamped>(&job.entry);
+  if (job.kind != Job::Kind::kApply || stamped == nullptr) return;
+  prefetch_bytes(stamped->batch.data(), stamped->batch.size());
+  if (job.awaited) job.outputs.prefetch();
 }
 
 }  // namespace
@@ -62,9 +54,10 @@ bool ExecutionStage::is_brief() {
 bool ExecutionStage::work() {
   using enum Job::Kind;
   const std::size_t waiting = jobs_.pending() - begun_;
-  if (begun_ == desks_.size()) prepare(waiting);
+  if (waiting > 2) prefetch_aligned_row(&jobs_.pending_job(begun_ + 2));
+  if (waiting > 1) prefetch_buffers(jobs_.pending_job(begun_ + 1));
   Job& job = jobs_.pending_job(begun_);
-  Desk& desk = *desks_[begun_];
+  Desk& desk = desks_[(first_desk_ + begun_) % kDesks];
   // Threads cost CPU. A follower gets its slots in bursts, and needs them only if it never rests.
   const bool hurries = job.awaited || job.kind == kRead || ++since_rest_ > depth_;
   desk.begin(job, begun_ > 0 || (hurries && waiting >= kJobsWorthOverlapping));
@@ -102,38 +95,9 @@ bool ExecutionStage::work() {
   }
   const bool is_urgent = job.kind != kApply || job.awaited;
   finish_released();
-  if (begun_ == kMostBegun || begun_ == jobs_.pending()) settle();
+  if (begun_ == kDesks || begun_ == jobs_.pending()) settle();
   if (!has_work()) since_rest_ = 0;
   return is_urgent;
-}
-
-// Another core wrote these jobs and their batches, and read their last outputs.
-void ExecutionStage::prepare(std::size_t waiting) {
-  const std::size_t most = begun_ + std::min(waiting, kMostPrepared);
-  for (std::size_t next = begun_; next < most; ++next)
-    prefetch_aligned_row(&jobs_.pending_job(next));
-  std::size_t end = begun_;
-  for (std::size_t bytes = 0; end < most && bytes < kMostBytesPrepared;) {
-    const Job& job = jobs_.pending_job(end++);
-    if (!may_be_passed(job)) break;
-    if (const Bytes* batch = batch_of(job)) {
-      prefetch_bytes(batch->data(), batch->size());
-      if (job.awaited) job.outputs.prefetch();
-      bytes += batch->size();
-    }
-  }
-  while (desks_.size() < end) {
-    const Job& job = jobs_.pending_job(desks_.size());
-    if (spare_desks_.empty()) spare_desks_.push_back(std::make_unique<Desk>());
-    ParsedBatch& parsed = desks_.emplace_back(std::move(spare_desks_.back()))->batch;
-    spare_desks_.pop_back();
-    const Bytes* batch = batch_of(job);
-    if (batch == nullptr) continue;
-    this_threads_execution = {job.mark.slot};
-    parsed.parse(*batch);
-    if (parsed.is_whole()) machine_.expect(parsed.requests(), job.awaited);
-  }
-  this_threads_execution = {};
 }
 
 void ExecutionStage::settle() {
@@ -144,11 +108,11 @@ void ExecutionStage::settle() {
 
 void ExecutionStage::finish_released() {
   this_threads_execution = {};
-  for (; begun_ > 0 && !desks_.front()->is_held(); --begun_) {
+  for (; begun_ > 0 && !desks_[first_desk_].is_held(); --begun_) {
     jobs_.finish_first();
-    spare_desks_.push_back(std::move(desks_.front()));
-    desks_.pop_front();
+    first_desk_ = (first_desk_ + 1) % kDesks;
   }
+  if (begun_ == 0) first_desk_ = 0;  // So one desk stays in the cache.
 }
 
 void ExecutionStage::apply(Job& job, Desk& desk) {
@@ -165,7 +129,8 @@ void ExecutionStage::apply(Job& job, Desk& desk) {
 }
 
 void ExecutionStage::execute(Job& job, Desk& desk, ByteView batch) {
-  const ParsedBatch& parsed = desk.batch;
+  ParsedBatch& parsed = desk.batch;
+  parsed.parse(batch);
   if (!parsed.is_whole()) return;  // Every replica skips a malformed batch alike.
   if (job.awaited && encoding_of(batch) == BatchEncoding::kCompact) {
     job.outputs.name_by_place(batch_hash(batch), parsed.requests());

@@ -1,9 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
-#include <memory>
 #include <optional>
 #include <vector>
 
@@ -80,7 +79,7 @@ class ExecutionStage {
   void report() { jobs_.report(); }
 
  private:
-  // A job that is prepared or has begun, and what the state machine talks to meanwhile.
+  // A job that has begun, and what the state machine talks to meanwhile.
   class Desk final : public OutputSink {
    public:
     void begin(Job& job, bool may_be_held);
@@ -106,8 +105,8 @@ class ExecutionStage {
     bool may_be_held_ = false;
     bool is_held_ = false;
   };
+  static constexpr std::size_t kDesks = 64;
 
-  void prepare(std::size_t waiting);
   void apply(Job& job, Desk& desk);
   void execute(Job& job, Desk& desk, ByteView batch);
   void read(Job& job, Desk& desk);
@@ -118,8 +117,8 @@ class ExecutionStage {
   StateMachine& machine_;
   std::size_t depth_;
   bool drafting_ = false;
-  std::deque<std::unique_ptr<Desk>> desks_;  // Of the jobs that have begun, and the prepared ones.
-  std::vector<std::unique_ptr<Desk>> spare_desks_;  // The last is the likeliest to be in the cache.
+  std::array<Desk, kDesks> desks_;  // A ring.
+  std::size_t first_desk_ = 0;
   std::size_t begun_ = 0;       // And not finished.
   std::size_t since_rest_ = 0;  // Jobs that nobody awaited, since there was last no work.
 };

@@ -1,6 +1,7 @@
 #include "leases/machine/short_path.h"
 
 #include <algorithm>
+#include <concepts>
 #include <variant>
 
 #include "leases/machine/dispatcher.h"
@@ -8,6 +9,62 @@
 #include "leases/validation.h"
 
 namespace tidelock::leases {
+namespace {
+
+template <class Variant, auto kIndex, class Alternative>
+constexpr bool kIsAt =
+    std::same_as<std::variant_alternative_t<static_cast<std::size_t>(kIndex), Variant>,
+                 Alternative>;
+
+constexpr std::uint64_t kKeepAliveTag = 9;
+static_assert(kIsAt<Request, 0, Write> && kIsAt<Request, kKeepAliveTag, KeepAlive> &&
+              kIsAt<Operation, ShortWrite::Kind::kRenew, Renew> &&
+              kIsAt<Operation, ShortWrite::Kind::kAcquire, Acquire> &&
+              kIsAt<Operation, ShortWrite::Kind::kConfirm, Confirm> &&
+              kIsAt<Operation, ShortWrite::Kind::kRelease, Release>);
+
+}  // namespace
+
+[[gnu::flatten]] void ShortPath::decode(const nopaxos::Request& request, ShortWrite& write) {
+  using enum ShortWrite::Kind;
+  write.kind = kNone;
+  wire::Cursor in(request.body);
+  const auto get_all = [&](auto&... fields) { (wire::get(in, fields), ...); };
+  if (const std::uint64_t tag = in.varint(); tag != 0) {
+    if (tag == kKeepAliveTag && state_.config.version >= nopaxos::kVersion2)
+      decode_keep_alive(in, write);
+    return;
+  }
+  std::uint8_t operation = 0;
+  get_all(write.client, write.number, write.acknowledged, operation);
+  const ShortWrite::Kind kind{operation};
+  if (kind == kRenew) [[likely]] {
+    get_all(write.handle, write.ttl);
+    if (credential_ != request.caller.credential) look_up(request.caller.credential);
+    write.checks_names = checks_names_;  // For the Lookahead.
+  } else if (kind == kAcquire) {
+    get_all(write.name, write.handle.secret, write.ttl, write.limit, write.value, write.wait);
+  } else if (kind == kRelease || kind == kConfirm) {
+    get_all(write.handle);
+  } else {
+    return;
+  }
+  if (in.ok() && in.rest().empty()) write.kind = kind;
+}
+
+[[gnu::noinline, gnu::flatten]] void ShortPath::decode_keep_alive(wire::Cursor& in,
+                                                                  ShortWrite& write) {
+  if (decoded_ == keep_alives_.size()) keep_alives_.emplace_back();
+  KeepAlive& request = keep_alives_[decoded_];
+  request.joins.clear();
+  wire::get(in, request);
+  if (!in.ok() || !in.rest().empty() || find_problem_in_keep_alive(request)) return;
+  ++decoded_;
+  write.kind = ShortWrite::Kind::kKeepAlive;
+  write.client = request.client;
+  write.keep_alive = &request;
+}
+
 [[gnu::flatten]] bool ShortPath::try_to_dispatch(const nopaxos::Request& request,
                                                  ShortWrite& write) {
   const nopaxos::Caller& caller = request.caller;

@@ -3,10 +3,12 @@
 // LeaseMachine::answer() takes, and with no meeting. See journal/short-paths.md.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "leases/tables/short_write.h"
 #include "protocol/batch.h"
+#include "wire/cursor.h"
 
 namespace tidelock::leases {
 
@@ -17,7 +19,12 @@ struct State;
 // For one batch.
 class ShortPath {
  public:
-  ShortPath(State& state, Dispatcher& dispatcher) : state_(state), dispatcher_(dispatcher) {}
+  // `keep_alives` is room, which the next batch may use again.
+  ShortPath(State& state, Dispatcher& dispatcher, std::deque<KeepAlive>& keep_alives)
+      : state_(state), dispatcher_(dispatcher), keep_alives_(keep_alives) {}
+
+  // The kind of `write` becomes kNone, unless `request` is exactly one well-formed ShortWrite.
+  void decode(const nopaxos::Request& request, ShortWrite& write);
 
   // Dispatches the write, if it is plainly valid, is the first copy, and has room for its
   // result. Otherwise answer() must follow; what was done, it does again.
@@ -30,11 +37,14 @@ class ShortPath {
   void forget_account() { credential_.reset(); }  // After whatever may have changed a principal.
 
  private:
+  void decode_keep_alive(wire::Cursor& in, ShortWrite& write);
   void look_up(nopaxos::Credential credential);
   [[nodiscard]] bool is_plainly_valid(const ShortWrite& write) const;
 
   State& state_;
   Dispatcher& dispatcher_;
+  std::deque<KeepAlive>& keep_alives_;
+  std::size_t decoded_ = 0;                        // Of those.
   std::optional<nopaxos::Credential> credential_;  // The next two are for this one.
   const Account* account_ = nullptr;
   bool checks_names_ = false;

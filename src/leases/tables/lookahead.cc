@@ -28,8 +28,9 @@ void Lookahead::note(const nopaxos::Caller& caller, const Request& request) {
              request);
 }
 
-[[gnu::flatten]] void Lookahead::note(ShortWrite& write) {
+inline void Lookahead::note(ShortWrite& write) {
   using enum ShortWrite::Kind;
+  if (write.kind == kNone) return;
   write.client_hash = clients_.by_id().hash(write.client);
   write.likely_lease = nullptr;
   if (write.kind == kKeepAlive) return note_keep_alive(write);
@@ -93,6 +94,7 @@ ShortHash Lookahead::note_name(ByteView name, bool is_acquired) {
 }
 
 void Lookahead::fetch_rest(std::span<ShortWrite> writes) {
+  for (ShortWrite& write : writes) note(write);
   if (enrolled_ > 0) clients_.prefetch_to_add(std::exchange(enrolled_, 0), burst_);
   claims_.fetch_first_links();
   for (const ShortWrite& write : writes) {

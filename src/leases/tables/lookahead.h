@@ -20,14 +20,13 @@ class Lookahead {
   Lookahead(const ClientTable& clients, const GroupTable& groups, const ClaimTables& tables)
       : clients_(clients), groups_(groups), tables_(tables) {}
 
-  // These come in order. `revision` is the newest token.
+  // These three come in order. `revision` is the newest token.
   void begin(Reach reach, Token revision) {
     reach_ = reach;
     revision_ = revision;
   }
   void note(const nopaxos::Caller& caller, const Request& request);
-  void note(ShortWrite& write);
-  void fetch_rest(std::span<ShortWrite> writes = {});  // Those must have been noted, or be kNone.
+  void fetch_rest(std::span<ShortWrite> writes = {});  // For the noted requests, and for these.
 
  private:
   using Need = ClaimLookahead::Need;
@@ -36,6 +35,7 @@ class Lookahead {
     ShortHash hash = 0;  // Of its group.
   };
 
+  void note(ShortWrite& write);
   void note_keep_alive(ShortWrite& write);
   void note(const Operation& operation);
   void note(ClientId client) { client_keys_.push_back(clients_.by_id().prefetch(client, burst_)); }

@@ -13,6 +13,7 @@ constexpr std::size_t kRoomForOtherJobs = 16;
 constexpr std::size_t kBriefJobs = 4;
 // Fewer are done before another thread could have woken.
 constexpr std::size_t kJobsWorthOverlapping = 12;
+constexpr std::size_t kMostBegun = 192;
 
 // Another core wrote its batch, and read its last outputs.
 void prefetch_buffers(const Job& job) {
@@ -53,15 +54,15 @@ bool ExecutionStage::is_brief() {
 
 bool ExecutionStage::work() {
   using enum Job::Kind;
-  const std::size_t waiting = jobs_.pending() - begun_;
-  if (waiting > 2) prefetch_aligned_row(&jobs_.pending_job(begun_ + 2));
-  if (waiting > 1) prefetch_buffers(jobs_.pending_job(begun_ + 1));
-  Job& job = jobs_.pending_job(begun_);
-  Desk& desk = desks_[(first_desk_ + begun_) % kDesks];
+  const std::size_t begun = desks_.size();
+  const std::size_t waiting = jobs_.pending() - begun;
+  if (waiting > 2) prefetch_aligned_row(&jobs_.pending_job(begun + 2));
+  if (waiting > 1) prefetch_buffers(jobs_.pending_job(begun + 1));
+  Job& job = jobs_.pending_job(begun);
+  Desk& desk = take_desk();
   // Threads cost CPU. A follower gets its slots in bursts, and needs them only if it never rests.
   const bool hurries = job.awaited || job.kind == kRead || ++since_rest_ > depth_;
-  desk.begin(job, begun_ > 0 || (hurries && waiting >= kJobsWorthOverlapping));
-  ++begun_;
+  desk.begin(job, begun > 0 || (hurries && waiting >= kJobsWorthOverlapping));
   switch (job.kind) {
     case kApply:
       apply(job, desk);
@@ -95,24 +96,30 @@ bool ExecutionStage::work() {
   }
   const bool is_urgent = job.kind != kApply || job.awaited;
   finish_released();
-  if (begun_ == kDesks || begun_ == jobs_.pending()) settle();
+  if (desks_.size() == kMostBegun || desks_.size() == jobs_.pending()) settle();
   if (!has_work()) since_rest_ = 0;
   return is_urgent;
 }
 
 void ExecutionStage::settle() {
-  if (begun_ == 0) return;
+  if (desks_.empty()) return;
   machine_.settle();
   finish_released();
 }
 
 void ExecutionStage::finish_released() {
   this_threads_execution = {};
-  for (; begun_ > 0 && !desks_[first_desk_].is_held(); --begun_) {
+  for (; !desks_.empty() && !desks_.front()->is_held(); desks_.pop_front()) {
     jobs_.finish_first();
-    first_desk_ = (first_desk_ + 1) % kDesks;
+    spare_desks_.push_back(std::move(desks_.front()));
   }
-  if (begun_ == 0) first_desk_ = 0;  // So one desk stays in the cache.
+}
+
+ExecutionStage::Desk& ExecutionStage::take_desk() {
+  if (spare_desks_.empty()) return *desks_.emplace_back(std::make_unique<Desk>());
+  desks_.push_back(std::move(spare_desks_.back()));
+  spare_desks_.pop_back();
+  return *desks_.back();
 }
 
 void ExecutionStage::apply(Job& job, Desk& desk) {
@@ -129,7 +136,7 @@ void ExecutionStage::apply(Job& job, Desk& desk) {
 }
 
 void ExecutionStage::execute(Job& job, Desk& desk, ByteView batch) {
-  ParsedBatch& parsed = desk.batch;
+  ParsedBatch& parsed = desk.batch();
   parsed.parse(batch);
   if (!parsed.is_whole()) return;  // Every replica skips a malformed batch alike.
   if (job.awaited && encoding_of(batch) == BatchEncoding::kCompact) {
@@ -148,9 +155,9 @@ void ExecutionStage::execute(Job& job, Desk& desk, ByteView batch) {
 void ExecutionStage::read(Job& job, Desk& desk) {
   job.outputs.clear();
   job.awaited = true;
-  desk.reads.clear();
-  for_each_request(job.piece, [&](const Request& read, ByteView) { desk.reads.push_back(read); });
-  machine_.read(desk.reads, desk);
+  desk.reads().clear();
+  for_each_request(job.piece, [&](const Request& read, ByteView) { desk.reads().push_back(read); });
+  machine_.read(desk.reads(), desk);
 }
 
 // The replica asks for several pieces ahead, so some jobs come after the last.

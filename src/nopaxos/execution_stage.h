@@ -1,11 +1,13 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "nopaxos/job_ring.h"
 #include "nopaxos/packed_outputs.h"
 #include "nopaxos/state_machine.h"
@@ -80,7 +82,7 @@ class ExecutionStage {
 
  private:
   // A job that has begun, and what the state machine talks to meanwhile.
-  class Desk final : public OutputSink {
+  class alignas(kCacheLine) Desk final : public OutputSink {
    public:
     void begin(Job& job, bool may_be_held);
     [[nodiscard]] bool is_held() const { return is_held_; }
@@ -95,18 +97,20 @@ class ExecutionStage {
     void begin_request(const Request& request) override;
     void end_requests() override;
 
-    ParsedBatch batch;
-    std::vector<Request> reads;
+    [[nodiscard]] ParsedBatch& batch() { return batch_; }
+    [[nodiscard]] std::vector<Request>& reads() { return reads_; }
 
    private:
+    Slot slot_;  // Other threads read the first cache line.
     Job* job_ = nullptr;
-    Slot slot_;
     bool listens_ = false;
     bool may_be_held_ = false;
     bool is_held_ = false;
+    ParsedBatch batch_;
+    std::vector<Request> reads_;
   };
-  static constexpr std::size_t kDesks = 64;
 
+  [[nodiscard]] Desk& take_desk();
   void apply(Job& job, Desk& desk);
   void execute(Job& job, Desk& desk, ByteView batch);
   void read(Job& job, Desk& desk);
@@ -117,9 +121,8 @@ class ExecutionStage {
   StateMachine& machine_;
   std::size_t depth_;
   bool drafting_ = false;
-  std::array<Desk, kDesks> desks_;  // A ring.
-  std::size_t first_desk_ = 0;
-  std::size_t begun_ = 0;       // And not finished.
+  std::deque<std::unique_ptr<Desk>> desks_;  // Of the jobs that have begun and not finished.
+  std::vector<std::unique_ptr<Desk>> spare_desks_;  // The last is the likeliest to be in the cache.
   std::size_t since_rest_ = 0;  // Jobs that nobody awaited, since there was last no work.
 };
 

@@ -10,7 +10,7 @@
 namespace tidelock::leases {
 namespace {
 
-constexpr std::size_t kStepsPerRun = 160;  // About five full slots.
+constexpr std::size_t kStepsPerRun = 400;  // About ten full slots.
 static_assert(Crew::kParts == kSideLanes);
 
 }  // namespace

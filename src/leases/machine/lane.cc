@@ -121,7 +121,7 @@ void Lane::look_ahead(TaskQueue& tasks) {
           lookahead_.note(number_, visit.token, visit.hears ? Need::kLine : Need::kDeadline);
       },
       [&](const ReadTask& read) { lookahead_.note_name(number_, read.hash); },
-      [](const OpenTask&) {},
+      [&](const OpenTask& open) { burst_.add_line(open.out); },
       [](const CloseTask&) {},
   };
   tasks.each(note);

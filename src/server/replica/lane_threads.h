@@ -15,8 +15,8 @@
 
 namespace tidelock::server {
 
-// Runs the lease machine's side lanes. A thread is woken only when rounds pile up, and each further
-// one when they pile higher. A router that must wait does whatever no thread has begun, so it never
+// Runs the lease machine's side lanes. One thread is woken for a round, and each further one when
+// they pile up. A router that must wait does whatever no thread has begun, so it never
 // waits for one to wake or to get a core.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): it keeps threads apart.
 class LaneThreads final : public leases::Crew {
@@ -36,7 +36,10 @@ class LaneThreads final : public leases::Crew {
   std::size_t finish_all_but(std::size_t rounds) override;
 
  private:
-  static constexpr std::uint64_t kCallsPerRound = kParts + 1;
+  using Parts = unsigned;  // A bit for each.
+  static constexpr Parts kAllParts = (1U << kParts) - 1;
+  // All but the first thread begin with these, so that a lane's tables seldom change cores.
+  static constexpr Parts kHelpersParts = 0b1010;
 
   struct alignas(kCacheLine) Worker {
     std::atomic<bool> is_awake = false;  // It changes under the mutex.
@@ -46,18 +49,18 @@ class LaneThreads final : public leases::Crew {
   };
 
   [[nodiscard]] std::size_t unfinished() const;
-  void wake(Worker& worker);
-  void serve(Worker& worker);
-  bool try_to_work() noexcept;
+  void wake(std::size_t number);
+  void serve(std::size_t number);
+  bool try_to_work(Parts preferred) noexcept;
 
   std::deque<Worker> workers_;
   const CrashReporter& reporter_;
   std::atomic<bool> stopping_ = false;
-  // These count the calls of all rounds: those that were added, begun and finished.
-  alignas(kCacheLine) std::atomic<std::uint64_t> added_ = 0;
+  alignas(kCacheLine) std::atomic<std::uint64_t> added_ = 0;  // Rounds.
   std::array<const Work*, kMostRounds> rounds_{};
+  // The number of finished rounds, above the Parts of the next one that have begun.
   alignas(kCacheLine) std::atomic<std::uint64_t> begun_ = 0;
-  std::atomic<std::uint64_t> finished_ = 0;
+  std::atomic<std::uint64_t> parts_done_ = 0;
 };
 
 }  // namespace tidelock::server

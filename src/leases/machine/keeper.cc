@@ -8,6 +8,8 @@
 namespace tidelock::leases {
 namespace {
 
+constexpr std::size_t kSeatsFetchedAlready = 4;  // So few have nearly always come with their batch.
+
 // A seat has no secret. So once a lease has a new one, only the client that showed it last counts.
 bool is_kept_by(ClientId client, const Claim& lease) {
   return lease.stage == Stage::kHeld || (lease.stage == Stage::kAdopted && lease.client == client);
@@ -42,6 +44,13 @@ bool is_kept_by(ClientId client, const Claim& lease) {
 
 // As in ClaimLookahead, each link of the chain is fetched for all the seats before the next link.
 void Keeper::fetch(std::span<const SeatVisit> visits, bool checks_names) {
+  if (visits.size() <= kSeatsFetchedAlready) {
+    for (std::size_t i = 0; i < visits.size(); ++i) {
+      const ShortHash hash = claims_.by_token().hash(visits[i].token);
+      found_[i] = {hash, claims_.by_token().guess_present(hash)};
+    }
+    return;
+  }
   PrefetchBurst burst;
   for (std::size_t i = 0; i < visits.size(); ++i)
     found_[i].hash = claims_.by_token().prefetch(visits[i].token, burst);

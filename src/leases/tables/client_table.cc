@@ -30,7 +30,7 @@ std::span<const StoredResult> ClientState::unacknowledged() const {
 }
 
 // As a ClientState that has only the unacknowledged results.
-void save(Bytes& out, Position position, const Client& client) {
+[[gnu::flatten]] void save(Bytes& out, Position position, const Client& client) {
   wire::Pen pen(out);
   const RecordKind plain = client.guest ? RecordKind::kGuest : RecordKind::kClient;
   wire::put(pen, client.host.empty() ? plain : RecordKind::kClientFrom);

@@ -1,11 +1,12 @@
 #include "leases/tables/group_table.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "leases/containers/snapshot_format.h"
 #include "leases/failures.h"
-#include "wire/codec.h"
+#include "wire/nib.h"
 
 namespace tidelock::leases {
 namespace {
@@ -16,10 +17,13 @@ Failed superseded() {
 
 }  // namespace
 
-void save(Bytes& out, Position position, const SeatGroup& group) {
-  wire::put(out, RecordKind::kGroup);
-  wire::put(out, position);
-  wire::put(out, group);
+[[gnu::flatten]] void save(Bytes& out, Position position, const SeatGroup& group) {
+  std::array<char, (kSeats + 32) * 10> record;  // No varint has more bytes.
+  wire::Nib nib{record.data()};
+  wire::put(nib, RecordKind::kGroup);
+  wire::put(nib, position);
+  wire::put(nib, group);
+  out.append(record.data(), nib.next - record.data());
 }
 
 std::variant<SeatGroup*, Result> GroupTable::admit(PrincipalId owner, const Quota& quota,
@@ -56,15 +60,21 @@ std::variant<SeatGroup*, Result> GroupTable::open(PrincipalId owner, const Quota
 // deadlines.
 void GroupTable::patrol(std::size_t steps, Settle settle) {
   constexpr std::size_t kSeatsPerStep = 64;  // So it still passes rows faster than they come.
+  constexpr std::size_t kFewestFetched = 16;  // A slot has only a few steps.
   const auto exists = [this](Token token) { return claims_.find(token) != nullptr; };
   const auto& clients = clients_.by_id();
-  PrefetchBurst burst;
-  rows_.ahead_of_patrol(steps,
-                        [&](const SeatGroup& group) { clients.prefetch(group.client, burst); });
-  burst.issue();
-  rows_.ahead_of_patrol(
-      steps, [&](const SeatGroup& group) { burst.add_line(clients.guess(group.client)); });
-  burst.issue();
+  if (steps > fetched_for_patrol_) {
+    fetched_for_patrol_ = std::max(steps, kFewestFetched);
+    PrefetchBurst burst;
+    rows_.ahead_of_patrol(fetched_for_patrol_,
+                          [&](const SeatGroup& group) { clients.prefetch(group.client, burst); });
+    burst.issue();
+    rows_.ahead_of_patrol(fetched_for_patrol_, [&](const SeatGroup& group) {
+      burst.add_line(clients.guess(group.client));
+    });
+    burst.issue();
+  }
+  fetched_for_patrol_ -= steps;
   rows_.patrol(steps, [&](const SeatGroup& group) -> std::size_t {
     if (group.is_unfinished()) settle();
     std::size_t searched = 0;

@@ -1,12 +1,12 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 #include <absl/hash/hash.h>
 
 #include <cstddef>
 #include <cstdint>
 #include <variant>
-#include <vector>
 
 #include "leases/containers/hash_index.h"
 #include "leases/containers/table.h"
@@ -27,12 +27,14 @@ struct SeatGroup {
   Beat forgotten;          // In a client's first group: the highest beat of its forgotten ones.
   LeaseTime needed_until;  // All that it kept alive may have ended by then.
   // Zero in an empty one. A token may have ended since it joined.
-  std::vector<Token, PoolAllocator<Token>> seats;
+  absl::InlinedVector<Token, 4, PoolAllocator<Token>> seats;
 
   // From a KeepAlive's admission until all its lanes have reported, the row is half written.
   static constexpr Millis kUnfinished{-1};
   [[nodiscard]] bool is_unfinished() const { return answer.pause == kUnfinished; }
 };
+
+static_assert(sizeof(SeatGroup) <= 184, "with its label in the table, it fits three cache lines");
 
 void save(Bytes& out, Position position, const SeatGroup& group);
 inline void prefetch_to_save(const SeatGroup& group) { prefetch_line(group.seats.data()); }
@@ -88,6 +90,7 @@ class GroupTable {
   const Limits& limits_;
   Table<SeatGroup> rows_;
   HashIndex<Key, const SeatGroup, &key_of> by_key_;
+  std::size_t fetched_for_patrol_ = 0;  // Rows whose clients are on their way to the cache.
   Usage extra_;  // The groups beyond each client's kOwnGroups.
 };
 

@@ -43,6 +43,12 @@ void BackgroundEncoder::refill(const std::function<Encode()>& next) {
   changed_.notify_one();
 }
 
+bool BackgroundEncoder::is_ready() {
+  if (empty()) return false;
+  const std::unique_lock lock(at(taken_).mutex, std::try_to_lock);
+  return lock && !at(taken_).encode;
+}
+
 Bytes BackgroundEncoder::take() {
   Task& task = at(taken_++);
   run(task);

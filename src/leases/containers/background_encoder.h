@@ -32,6 +32,7 @@ class BackgroundEncoder {
     if (number >= taken_) run(at(number));
   }
   [[nodiscard]] bool empty() const { return taken_ == added_; }
+  [[nodiscard]] bool is_ready();  // Whether the oldest task has run.
   [[nodiscard]] Bytes take();  // The oldest task's.
 
  private:
@@ -45,7 +46,7 @@ class BackgroundEncoder {
   static void run(Task& task);
   void work();
 
-  std::array<Task, 128> tasks_;
+  std::array<Task, 256> tasks_;
   std::size_t taken_ = 0;
 
   std::mutex mutex_;  // For changes of the next two.

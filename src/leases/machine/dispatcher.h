@@ -67,6 +67,7 @@ class Dispatcher {
 
   // Brings the lanes to rest. The second also finishes all that they have been given.
   void pause();
+  [[nodiscard]] bool is_at_rest() const { return handed_over_ == 0; }
   void settle() {
     if (!is_settled()) finish_all();
   }

@@ -10,6 +10,8 @@
 namespace tidelock::leases {
 namespace {
 
+constexpr Duration kScrubStep = 5ms;
+constexpr Duration kScrubbedInOneMeeting = 4 * kScrubStep;
 constexpr std::size_t kRowsPerScrubStep = 128;  // 25,600 a second: ten million leases in 400 s.
 constexpr std::size_t kScrubStepsPerPeriod = 200;
 constexpr std::size_t kMostScrubSteps = 20;  // For one batch: those of the longest tick_interval.
@@ -28,9 +30,16 @@ RowRange rows_of_scrub_step(std::size_t step, std::size_t table_size) {
   sum_ = XXH3_64bits_withSeed(result.data(), result.size(), sum_);
 }
 
-void Scrubber::advance(State& state, const Stride& stride) {
-  const std::size_t from = stride.from.time_since_epoch() / kScrubStep;
-  const std::size_t to = stride.to.time_since_epoch() / kScrubStep;
+std::optional<Stride> Scrubber::due_in(const Stride& stride, bool is_spread) {
+  const Duration unit = is_spread ? kScrubbedInOneMeeting : kScrubStep;
+  const auto floor = [&](LeaseTime time) { return time - time.time_since_epoch() % unit; };
+  const Stride due{floor(stride.from), floor(stride.to)};
+  return due.from < due.to ? std::optional(due) : std::nullopt;
+}
+
+void Scrubber::advance(State& state, const Stride& due) {
+  const std::size_t from = due.from.time_since_epoch() / kScrubStep;
+  const std::size_t to = due.to.time_since_epoch() / kScrubStep;
   for (std::size_t step = to - std::min(to - from, kMostScrubSteps); step < to; ++step) {
     sum_ += fingerprint_of(state, [&](std::size_t size) { return rows_of_scrub_step(step, size); });
     if (!state.tables.is_spread()) continue;

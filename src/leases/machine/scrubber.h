@@ -17,14 +17,13 @@ struct State;
 class Scrubber {
  public:
   void note_result(ByteView result);
-  // After each batch that is_due(), once the lanes have done all of it.
-  [[nodiscard]] static bool is_due(const Stride& stride) { return stride.beats(kScrubStep) > 0; }
-  void advance(State& state, const Stride& stride);
+  // The part of a batch's stride to scrub, if any. That needs a meeting, so it comes seldom and in
+  // larger pieces once there are side lanes.
+  [[nodiscard]] static std::optional<Stride> due_in(const Stride& stride, bool is_spread);
+  void advance(State& state, const Stride& due);  // The lanes must have done all of that batch.
   [[nodiscard]] std::optional<std::uint64_t> take() { return std::exchange(finished_, {}); }
 
  private:
-  static constexpr Duration kScrubStep = 5ms;
-
   std::uint64_t sum_ = 0;
   bool saw_whole_period_ = false;  // Not so in the period in which a snapshot was restored.
   std::optional<std::uint64_t> finished_;

@@ -17,6 +17,7 @@ constexpr std::size_t kMaxRecord = 2 * kWideWindow * nopaxos::kMaxOutputBody;
 
 constexpr std::size_t kChangesSkimmed = 4096;  // Before they are forgotten.
 constexpr std::size_t kPiecesPerPause = 32;
+constexpr std::size_t kPiecesInStock = 128;  // The disk takes them in some 25 ms.
 constexpr std::size_t kRowsAtOnce = 32;
 constexpr std::size_t kPiece = 16 << 10;
 constexpr std::size_t kMostDigested = 15 << 20;  // At once. Each time starts threads.
@@ -258,19 +259,30 @@ bool SnapshotWriter::continue_claims(Bytes& out) {
 
 bool SnapshotWriter::scan_side_lane(SideLane& lane) {
   for (std::size_t pieces = 0; pieces < kPiecesPerPause; ++pieces) {
-    Bytes rows;
-    const bool has_all_rows = lane.saver.continue_rows(rows);
-    if (rows.size() > 2 * kPiece) {
-      set_aside(of_lane(lane.number, rows));
-    } else if (!rows.empty()) {
-      scanned_.emplace_back(lane.number, std::move(rows));
-    }
-    if (!has_all_rows) continue;
+    if (!take_rows(lane)) continue;
     const bool is_done = lane.saver.continue_bounds(kPiece);
     set_aside(lane);
     if (is_done) return true;
   }
   return false;
+}
+
+void SnapshotWriter::stock_up() {
+  if (sides_.empty()) return;
+  SideLane& lane = sides_.front();
+  while (waiting_.size() + scanned_.size() < kPiecesInStock && lane.saver.has_rows_ready())
+    take_rows(lane);
+}
+
+bool SnapshotWriter::take_rows(SideLane& lane) {
+  Bytes rows;
+  const bool has_all_rows = lane.saver.continue_rows(rows);
+  if (rows.size() > 2 * kPiece) {
+    set_aside(of_lane(lane.number, rows));
+  } else if (!rows.empty()) {
+    scanned_.emplace_back(lane.number, std::move(rows));
+  }
+  return has_all_rows;
 }
 
 void SnapshotWriter::give_scanned(Bytes& out) {

@@ -30,6 +30,9 @@ class SnapshotWriter {
   // Must follow each batch, so that what its changes have saved is kept in small pieces.
   void set_aside();
   void set_aside_side_lanes();  // The same for those, which must be at rest.
+  // Between slots, with them at rest. It takes the rows that another thread has encoded by now, so
+  // that write() seldom has to pause the lanes, or to encode.
+  void stock_up();
   // Appends the next piece. Returns true after the last. `pause` brings the side lanes to rest.
   bool write(Bytes& out, absl::FunctionRef<void()> pause);
 
@@ -46,6 +49,7 @@ class SnapshotWriter {
   void set_aside(SideLane& lane);
   bool continue_claims(Bytes& out);
   bool scan_side_lane(SideLane& lane);
+  bool take_rows(SideLane& lane);  // Returns whether it has all.
   void give_scanned(Bytes& out);
   void turn_to(LaneNumber lane, Bytes& out);
   bool continue_history();

@@ -25,6 +25,7 @@ class ClaimSaver {
 
   // Each returns true once it has saved all.
   bool continue_rows(Bytes& rows);         // The next of the other rows replace these.
+  [[nodiscard]] bool has_rows_ready() { return encoder_ && encoder_->is_ready(); }  // For that.
   bool continue_bounds(std::size_t most);  // Until `saved` has that many bytes.
 
  private:

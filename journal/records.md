@@ -88,8 +88,7 @@ The plan was that `accept-loss` first applies the commits in the logs' unexecute
 - Its guards name revisions, which only executing every request before it would give, and one of those may be what crashed the replicas.
 
 Dropping them would lose confirmed data that a disk still has. So the command joins their parts, and saves them to a file before the replicas go on. The operator decides, while every key is still suspended.
-A leader that is still running has executed its tail, and [to rebuild its state failed before](bugs/a-cordon-beyond-the-sync-point.md). So its commits stay applied, even one that was reported as not executed,
-and the file also gets the values that they replaced, while the history has them.
+A leader that is still running has executed its tail. At first its commits stayed applied, and the file got the values that they replaced. Now [it takes them back](bugs/a-refused-commit-stayed-applied.md).
 If an earlier attempt has replaced a log by a first snapshot, all of that snapshot's records go to the file.
 
 ## What an etcd front still needs

@@ -228,6 +228,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-stray-init](a-stray-init.md): a second set of disks revived a key, and condemned the real disks.
 - [a-limit-at-its-old-default](a-limit-at-its-old-default.md): `restore` ignored it.
 - [a-backup-with-one-token-twice](a-backup-with-one-token-twice.md): `check-backup` passed it.
+- [a-refused-commit-stayed-applied](a-refused-commit-stayed-applied.md): `accept-loss` kept the records that a leader had written beyond its sync point.
 - [a-loss-stopped-at-the-hole](a-loss-stopped-at-the-hole.md): `accept-loss` dropped cordons and revocations that a damaged disk had after its first bad byte.
 
 ## Keys

@@ -44,3 +44,28 @@ The mistake was to treat the disk as one log with a gap. **A hole can hide a cha
 
 The same reader checked two tests of 1262ced5. `loss-after-a-raise` replaced nothing, and fails in 2 runs of 2 with its fix taken out. `second-set-rolled-back` keeps its verdict, and this release still makes and starts the second set;
 only the first set and the keys are now 0.4.0's, without which that release could not open the disks.
+
+## A change of the members beyond the hole
+
+The table above left a known issue: an added replica was left out, and a removed one stayed if it answered or if only two others were left. All three objections came from one fact. **The command learned of the change only from the tails, after it had counted its majority and called its roll.**
+
+So it now asks first. Each damaged replica reports the newest member list beyond its damage (`ReadMembersBeyondDamage`), which changes nothing and needs no confirmation. If that list is newer, the command surveys again with it (`LossRoll`), until no disk has a newer one.
+
+| question | answer |
+|---|---|
+| Whose majority? | That of the later members. |
+| Who is on the roll? | The earlier members and the later ones. An added replica was not called before, though it may have had the latest data, or have been serving. |
+| The servers' files lack the change. | Either list's addresses pass the roll call, and so does a file from a change in between, as an added server has. The first snapshot brings the list to the rest. |
+| No file has an added replica, and the majority needs it. | A refusal writes `later-members.toml`, from which it can start. |
+| A removed replica answers. | It takes the order and reports its tail, and then exits. |
+| It has the only disk. | It stays a voter until the others have its snapshot, and the command then removes it again. The command says so first, in case it dies. |
+
+| option | verdict |
+|---|---|
+| Have the damaged replica gossip the list. | Every command would follow it with no new code. But the change may be unsaved, a removed server exits on such news, and the rest start no view without it. That must not happen before the operator confirms. |
+| Write the change to the operator's own file, and refuse. | The same, once that file is copied around. And a removed replica's disk could then not be the source. |
+| Make the changes again after the recovery. | The command can die first, and the majority of the earlier members may be long gone. |
+
+**Cost.** The last such change may have been barred, and is kept all the same, as in an election. A disk of another set whose damage hides its birth can propose its members. The offer names every added and removed server, so the operator can empty that disk first.
+
+**Tests.** In `repairs.py`: `loss-beside-a-removed-replica`, `loss-after-an-addition`, `loss-beside-an-added-replica`, `loss-after-a-spare` and `loss-from-a-removed-replica`.

@@ -84,19 +84,20 @@ void Destroyed::add(const std::string& label, const config::Config& config) {
       label);
 }
 
-std::vector<Member> with_other_members(const ClusterStatus& status, const config::Config& config) {
-  std::vector<Member> others = roll_of(config);
+std::vector<Member> with_other_members(const ClusterStatus& status, const LossRoll& roll) {
+  std::vector<Member> others = roll_of(roll.everyone());
   std::erase_if(others, [&](Member member) {
     const PeersReport* peers = status.peers(member);
-    return !peers || peers->replica_addresses == digest_addresses(config);
+    return !peers || roll.agrees_with(*peers);
   });
   return others;
 }
 
 std::optional<std::string> objection_from_roll_call(const ClusterStatus& status,
-                                                    const config::Config& config,
+                                                    const LossRoll& roll,
                                                     const Destroyed& destroyed) {
-  if (const std::vector<Member> others = with_other_members(status, config); !others.empty()) {
+  const config::Config& config = roll.everyone();
+  if (const std::vector<Member> others = with_other_members(status, roll); !others.empty()) {
     return fmt::format(
         "the replicas' addresses on {} differ from this configuration's. Use the present "
         "configuration. If this is it, copy it to those servers, and add --reload",

@@ -7,16 +7,16 @@
 #include <string>
 #include <vector>
 
-#include "admin/cluster_status.h"
+#include "admin/loss_roll.h"
 
 namespace tidelock::server {
 
 // The replicas and sequencers. Proxies and controllers keep nothing that could continue a history.
 [[nodiscard]] std::vector<Member> roll_of(const config::Config& config);
 
-// Those that answered, and have other addresses for the replicas than `config`.
+// Those that answered, and have other addresses for the replicas than the roll allows.
 [[nodiscard]] std::vector<Member> with_other_members(const ClusterStatus& status,
-                                                     const config::Config& config);
+                                                     const LossRoll& roll);
 
 // The operator's word that these cannot answer, and that their disks may be given up.
 struct Destroyed {
@@ -28,11 +28,11 @@ struct Destroyed {
   [[nodiscard]] bool empty() const { return members.empty() && spares.empty(); }
 };
 
-// Nothing if each server on the roll either answered and has the same members as `config`, or is
+// Nothing if each server on the roll either answered and agrees with it on the members, or is
 // named as `destroyed`, and none hears a replica other than those that answered. Each spare must
 // be heard as idle, or be named too.
 [[nodiscard]] std::optional<std::string> objection_from_roll_call(const ClusterStatus& status,
-                                                                  const config::Config& config,
+                                                                  const LossRoll& roll,
                                                                   const Destroyed& destroyed);
 
 }  // namespace tidelock::server

@@ -54,17 +54,4 @@ HeldMembers hold_members(nopaxos::MemberList saved,
   return held;
 }
 
-void keep_replicas_removed(nopaxos::Membership& group, std::span<const std::uint8_t> silent,
-                           std::span<const nopaxos::ClusterConfig> possible, HeldMembers& held) {
-  for (const std::uint8_t place : silent) {
-    const auto removes_it = [&](const nopaxos::ClusterConfig& config) {
-      return config.members.version() > group.version && !config.members.group.has(place);
-    };
-    const bool is_needed = group.voters[place] && group.size() <= nopaxos::kMinReplicas;
-    if (is_needed || std::ranges::none_of(possible, removes_it)) continue;
-    group.voters[place] = group.learners[place] = false;
-    held.removed.push_back(fmt::format("replica {}", place));
-  }
-}
-
 }  // namespace tidelock::config

@@ -22,10 +22,4 @@ struct HeldMembers {
                                        std::span<const nopaxos::ClusterConfig> possible,
                                        const Config& file);
 
-// But damage can hide a removal from that election. So this takes out of `group` each of the
-// `silent` replicas that a later configuration lacks, while enough are left, and notes it in
-// `held`.
-void keep_replicas_removed(nopaxos::Membership& group, std::span<const std::uint8_t> silent,
-                           std::span<const nopaxos::ClusterConfig> possible, HeldMembers& held);
-
 }  // namespace tidelock::config

@@ -14,8 +14,7 @@ namespace tidelock::leases {
 enum class FoundIn : std::uint8_t {
   kLog,
   kSnapshot,  // The first of an earlier attempt, which has replaced a log.
-  kHistory,   // Of a source that has executed its tail: it puts back what that may have replaced.
-  kLast = kHistory
+  kLast = kSnapshot
 };
 
 struct TailWrite {

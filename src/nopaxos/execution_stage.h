@@ -33,6 +33,7 @@ struct Job {
 
   // kApply
   Mark mark;
+  Slot saved;  // The sync point.
   Entry entry;
   bool awaited = false;  // Clients wait for its outputs.
   PackedOutputs outputs;

@@ -8,7 +8,7 @@ import threading
 import time
 from pathlib import Path
 
-from lab import BINARY, ROOT, finish, heal, need, shell, tidelock, verdict, within
+from lab import BINARY, ROOT, expect, finish, heal, need, shell, tidelock, verdict, within
 from separate_files import Machine, Site
 
 
@@ -193,6 +193,91 @@ def loss_after_a_removal(answers: bool) -> None:
     verdict(exits and replicas == [0, 1, 2, 3], f"the removed replica exits: {exits}; the replicas are {replicas}")
 
 
+def begin_a_hole(site: Site) -> tuple[Machine, Machine]:
+    """Gives the replica whose disk will be left, and the only operator who learns of the next changes."""
+    desk, hurt = site.desk, site.replicas[0]
+    site.desk = Machine().copy_from(desk)
+    os.chdir(site.desk.folder)
+    write_to(hurt, desk, "early-entry")
+    time.sleep(0.5)  # So the disk knows of saved writes.
+    write_to(hurt, desk, "bad-entry")
+    return hurt, desk
+
+
+def judge_replicas(site: Site, wanted: list[int]) -> None:
+    replicas = list(site.desk.members("replica"))
+    healthy = site.desk.cli("shorten-wait", "--longest-ttl", "1s").returncode == 0 and site.desk.cli("wait-healthy").returncode == 0
+    verdict(healthy and replicas == wanted, f"the replicas are {replicas}; the cluster is healthy: {healthy}")
+
+
+def loss_after_an_addition(answers: bool) -> None:
+    """A replica and a sequencer are added after the hole, and of the three founders one is removed."""
+    site = Site()
+    hurt, desk = begin_a_hole(site)
+    added = [desk.add("replica").start()]
+    desk.must("wait-healthy")
+    added.append(desk.add("sequencer").start())
+    desk.must("wait-healthy")
+    site.replicas.pop().lose_power()
+    desk.must("remove-replica", 2)
+    for machine in added:
+        machine.lose_power()
+        machine.lose_disk()
+    go_on_from(hurt, site, "bad-entry")
+    if answers:
+        start(added)
+        site.accept_loss("--destroyed", "replica-2")
+    else:
+        said = site.desk.cli("accept-loss", "--destroyed", "replica-2").stderr
+        expect("no answer from replica-2,replica-3,sequencer-2" in said, f"the added servers were not missed: {said}")
+        site.accept_loss("--destroyed", "replica-2,replica-3,sequencer-2")
+        start(added)
+    judge_replicas(site, [0, 1, 3])
+
+
+def loss_after_a_spare_stepped_in() -> None:
+    """No file has the change, and no majority of the later members is left without the spare's machine."""
+    site = Site(spares=1)
+    hurt, _ = begin_a_hole(site)
+    spare = site.spares.pop()
+    site.replicas.pop().lose_power()
+    need(spare.says("replacement finished"), "the spare did not step in")
+    write_to(hurt, site.desk, "saved-entry")
+    spare.lose_power()
+    spare.lose_disk()
+    go_on_from(hurt, site, "bad-entry")
+    site.replicas[1].stop()
+    said = site.desk.cli("accept-loss").stderr
+    expect("2 replicas must answer" in said and "later-members.toml" in said, f"no file was offered: {said}")
+    spare.config.write_text(Path("later-members.toml").read_text())
+    spare.role, spare.index = "replica", 3
+    spare.start()
+    site.accept_loss("--destroyed", "replica-1,replica-2")
+    site.replicas[1].start()
+    judge_replicas(site, [0, 1, 3])
+
+
+def loss_from_a_removed_replica() -> None:
+    """Only the removed replica's disk has a cordon, since the other one that is left is damaged just there."""
+    site = Site(replicas=5)
+    hurt, desk = begin_a_hole(site)
+    removed = site.replicas.pop()
+    desk.must("cordon", "bad-machine")
+    for name in ("saved-entry", "another-entry"):  # So that disk knows that the cordon is saved.
+        time.sleep(0.5)
+        write_to(removed, desk, name)
+    removed.lose_power()
+    desk.must("remove-replica", removed.index)
+    write_to(hurt, desk, "missed-entry")
+    go_on_from(hurt, site, "bad-machine", "missed-entry")
+    removed.start()
+    site.accept_loss()
+    site.desk.must("confirm-principal", "default")
+    expect('"cordon' in site.desk.must("get", "bad-machine", "--json"), "the cordon is lost")
+    expect(within(10, lambda: removed.process.poll() is not None), "the removed replica still runs")
+    judge_replicas(site, [0, 1, 2, 3])
+
+
 def loss_after_a_new_view() -> None:
     """The hole hides that a view replaced the end of the log. A cordon and a long lease have taken slots that it had used."""
     site = Site()
@@ -273,4 +358,6 @@ def twice() -> None:
 {"lift": lift, "loss": lambda: loss(False), "loss-beside-an-older-disk": lambda: loss(True), "rotation": rotation,
  "loss-after-a-raise": loss_after_a_raise, "loss-after-two-limits": loss_after_two_limits,
  "loss-after-a-removal": lambda: loss_after_a_removal(False), "loss-beside-a-removed-replica": lambda: loss_after_a_removal(True),
+ "loss-after-an-addition": lambda: loss_after_an_addition(False), "loss-beside-an-added-replica": lambda: loss_after_an_addition(True),
+ "loss-after-a-spare": loss_after_a_spare_stepped_in, "loss-from-a-removed-replica": loss_from_a_removed_replica,
  "loss-after-a-new-view": loss_after_a_new_view, "twice": twice}[sys.argv[1]]()

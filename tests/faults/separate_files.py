@@ -184,4 +184,5 @@ class Site:
             time.sleep(0.2)
             code = re.search(r"--confirm (\w+)", self.desk.cli("accept-loss", *flags).stderr)
             return code is not None and self.desk.cli("accept-loss", *flags, "--confirm", code[1]).returncode in (0, 4)
-        need(within(40, attempt), "the loss was not accepted")
+        if not within(40, attempt):
+            need(False, f"the loss was not accepted: {self.desk.cli('accept-loss', *flags).stderr}")

@@ -185,7 +185,7 @@ TEST_F(ClusterRecords, AnAcceptedLossKeepsThemAndSavesTheCommitsThatItDoesNotApp
 }
 
 // The followers are gone before they log the last commit, but the leader executes it.
-TEST_F(ClusterRecords, AnAcceptedLossFromARunningLeaderSavesWhatItsLastCommitsReplaced) {
+TEST_F(ClusterRecords, AnAcceptedLossFromARunningLeaderDoesNotKeepACommitThatOnlyItHasRun) {
   config.protocol.failure_timeout = NoFailover::kFailureTimeout;
   start_with_a_space();
   jobs().put("k", "confirmed").wait().value();
@@ -219,9 +219,9 @@ TEST_F(ClusterRecords, AnAcceptedLossFromARunningLeaderSavesWhatItsLastCommitsRe
   });
 
   const std::vector held = accept_loss_and_read_its_file();
-  ASSERT_GE(held.size(), 2);  // A second copy of the write undoes one more.
+  ASSERT_EQ(held.size(), 1);
   EXPECT_TRUE(held[0]["kind"] == "commit" && held[0]["changes"][0]["value"] == "unproven");
-  EXPECT_TRUE(held[1]["kind"] == "undo" && held[1]["changes"][0]["value"] == "confirmed");
+  EXPECT_EQ(jobs().get("k").wait().value().value().value, "confirmed");
 }
 
 }  // namespace

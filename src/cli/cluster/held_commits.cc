@@ -35,7 +35,7 @@ std::string sender(nopaxos::Credential key, const std::vector<leases::Principal>
 
 Json commit_json(const leases::DoubtedCommit& doubted,
                  const std::vector<leases::Principal>& accounts) {
-  constexpr std::array kKinds{"commit", "snapshot", "undo"};
+  constexpr std::array kKinds{"commit", "snapshot"};
   Json json{{"kind", kKinds.at(static_cast<std::size_t>(doubted.found_in))},
             {"space", doubted.space}};
   if (doubted.found_in == leases::FoundIn::kLog) json["principal"] = sender(doubted.by, accounts);

@@ -68,9 +68,13 @@ std::string HeldList::text() const {
   list("limits",
        "These limits get the lowest of their values. Change that with `tidelock set-limit`");
   list("removed", "These servers stay removed");
+  list("added", "These servers stay members");
+  list("leaving",
+       "This replica was removed, but the cluster goes on from its disk. The command removes it "
+       "again once the others serve; if that fails, run `tidelock remove-replica`");
   list("commits",
-       "The records may lack the commits in this file, though some were confirmed, or have some "
-       "that were refused. Go through it before you confirm any key; see docs/records.md");
+       "The records may lack the commits in this file, though some were confirmed. Go through it "
+       "before you confirm any key; see docs/records.md");
   if (text.empty()) return text;
   return "Only the lost disks knew whether the last writes were saved, so what they touch is "
          "held.\n" +

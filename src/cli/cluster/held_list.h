@@ -13,7 +13,10 @@ namespace tidelock::cli {
 class HeldList {
  public:
   HeldList(std::span<const leases::Tail> tails, const leases::Holds& holds);
-  void add_servers(const std::vector<std::string>& removed) { json_["removed"] = removed; }
+  // `kind` is "removed", "added" or "leaving".
+  void add_servers(const char* kind, const std::vector<std::string>& servers) {
+    for (const std::string& server : servers) json_[kind].push_back(server);
+  }
   void add_commits(const std::string& file) { json_["commits"] = {file}; }
 
   [[nodiscard]] const Json& json() const { return json_; }

@@ -33,8 +33,8 @@ bool try_to_write_records(State& state, Dispatcher& dispatcher, const Account& a
 }
 
 // The successor counts from above every token that the lost cluster can have issued.
-void inherit_records(State& successor, const State& lost) {
-  successor.records.inherit(lost.records, successor.registrar.revision());
+void inherit_records(State& successor, const State& lost, std::uint64_t slot) {
+  successor.records.inherit(lost.records, slot, successor.registrar.revision());
 }
 
 }  // namespace tidelock::leases

@@ -30,6 +30,6 @@ Result write_records(State& state, const Operation& operation, const Condition* 
                                         const Account& account, const nopaxos::Caller& caller,
                                         const Write& write);
 
-void inherit_records(State& successor, const State& lost);
+void inherit_records(State& successor, const State& lost, std::uint64_t slot);
 
 }  // namespace tidelock::leases

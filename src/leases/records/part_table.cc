@@ -56,6 +56,7 @@ bool PartTable::index(const PartRow& part) {
 }
 
 void PartTable::remove(const PartRow& part) {
+  before_removal_(part);
   by_id_.erase({part.space, part.upload, part.index});
   by_deadline_.erase({part.deadline, rows_.position_of(part)});
   --counts_[part.space];

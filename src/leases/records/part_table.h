@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <tuple>
 #include <utility>
@@ -16,6 +17,9 @@ namespace tidelock::leases {
 // The staged parts of commits that are too large for one request.
 class PartTable {
  public:
+  explicit PartTable(std::function<void(const PartRow&)> before_removal)
+      : before_removal_(std::move(before_removal)) {}
+
   void stage(PartRow part);  // It replaces any with the same index.
   // The first `count` parts, joined; or nothing if one is missing.
   [[nodiscard]] std::optional<Bytes> join(Position space, UploadId upload, unsigned count) const;
@@ -35,6 +39,7 @@ class PartTable {
   bool index(const PartRow& part);
   void remove(const PartRow& part);
 
+  std::function<void(const PartRow&)> before_removal_;
   Table<PartRow> rows_;
   absl::btree_map<Id, const PartRow*> by_id_;
   absl::btree_set<std::pair<LeaseTime, Position>> by_deadline_;

@@ -103,6 +103,7 @@ Result RecordStore::add_space(const Bytes& name, const SpaceQuota& quota, const 
   const auto removed = by_name_.find(name);
   if (removed == by_name_.end() && spaces_.size() >= kMaxSpaces) return full("spaces", kMaxSpaces);
   if (auto failure = lack_of_room(name, quota.bytes)) return *failure;
+  undo_.note_space(name, nullptr);
   const SpaceRow& space = removed != by_name_.end() ? *removed->second : spaces_.add({name});
   index(space);
   SpaceRow& edited = spaces_.edit(space);
@@ -116,6 +117,7 @@ Result RecordStore::add_space(const Bytes& name, const SpaceQuota& quota, const 
 
 Result RecordStore::change_space(const SpaceRow& space, const RecordWrite& write) {
   const SpaceIndex& index = index_of(space);
+  undo_.note_space(space.name, &space);
   const auto invalid = [](ByteView why) { return Failed{Failed::Reason::kInvalid, Bytes(why)}; };
   if (const auto* compact = std::get_if<RecordWrite::Compact>(&write.step)) {
     if (compact->floor > space.revision) return above_revision(compact->floor, space.revision);
@@ -182,7 +184,15 @@ void RecordStore::forget_oldest_change(const SpaceRow& space) {
   SpaceIndex& index = index_at(spaces_.position_of(space));
   const RecordRevision revision = index.history().begin()->first.first;
   if (revision > space.floor) spaces_.edit(space).floor = revision;
-  const Version* kept = index.forget_oldest_change([&](auto& row) { versions_.remove(row); });
+  const Version* kept = index.forget_oldest_change([&](const Version& row) {
+    if (!row.is_deletion() && undo_.wants(revision)) {
+      Bytes key(row.key->text());
+      Version moved = std::move(versions_.edit(row));
+      moved.key = nullptr;
+      undo_.keep({space.name, std::move(key), revision, std::move(moved)});
+    }
+    versions_.remove(row);
+  });
   if (kept != nullptr) versions_.edit(*kept).place = 0;
 }
 

@@ -7,7 +7,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <utility>
 #include <vector>
 
@@ -16,10 +15,9 @@
 #include "leases/operations.h"
 #include "leases/records/part_table.h"
 #include "leases/records/space_index.h"
+#include "leases/records/undo_log.h"
 
 namespace tidelock::leases {
-
-struct TailWrite;
 
 // Spaces of permanent records: their tables, their rules and their reads. It shares only lease time
 // with the leases, and no operation on a lease comes here. See journal/records.md.
@@ -42,14 +40,15 @@ class RecordStore {
     if (!untidy_.empty() || parts_.rows().size() > 0) tidy_now(steps);
   }
 
-  // Fills an empty store with the live records of one whose last writes may have been lost. All get
-  // `revision`, which must be above every earlier one, so stale guards and watches fail.
-  void inherit(const RecordStore& lost, RecordRevision revision);
-  // These three are for a Tail.
-  [[nodiscard]] std::vector<RecordWrite> staged_parts() const;
+  // Before each slot's writes. See UndoLog.
+  void begin_slot(std::uint64_t slot, std::uint64_t saved) { undo_.begin_slot(slot, saved); }
+  // Fills an empty store with the records that another had at the end of `slot`, though later
+  // writes may have been lost. All get `revision`, which must be above every earlier one, so stale
+  // guards and watches fail.
+  void inherit(const RecordStore& lost, std::uint64_t slot, RecordRevision revision);
+  // These two are for a Tail. The first includes the parts that were removed after `slot`.
+  [[nodiscard]] std::vector<RecordWrite> staged_parts(std::uint64_t slot) const;
   [[nodiscard]] std::vector<RecordWrite> as_commits() const;  // One for each live record.
-  // For each commit in `tail`, one that undoes another of its space's last commits, newest first.
-  [[nodiscard]] std::vector<RecordWrite> undoing(std::span<const TailWrite> tail) const;
   [[nodiscard]] std::size_t live_records() const;
 
   // A snapshot has save_shapes(), and then what Table says of the next three.
@@ -109,7 +108,10 @@ class RecordStore {
   const LeaseTime& now_;
   Table<SpaceRow> spaces_;
   Table<Version> versions_;
-  PartTable parts_;
+  UndoLog undo_;
+  PartTable parts_{[this](const PartRow& part) {
+    if (const SpaceRow* space = spaces_.at(part.space)) undo_.note_removal(space->name, part);
+  }};
   absl::btree_map<ByteView, const SpaceRow*> by_name_;
   std::vector<SpaceIndex> indexes_;   // By the space's position.
   absl::btree_set<Position> untidy_;  // The spaces for which is_untidy().

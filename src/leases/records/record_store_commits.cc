@@ -176,6 +176,7 @@ void RecordStore::charge(const SpaceRow& space, std::size_t records) {
 }
 
 void RecordStore::add_version(RecordKey& key, const SavedVersion& saved) {
+  undo_.note_change(saved.revision);
   const Version& row = versions_.add(version_of(key, saved));
   check(index_at(row.space).add(row), "each commit has a new revision");
 }

@@ -1,27 +1,32 @@
 // What a restore or an accepted loss keeps of the records.
-#include <map>
-
 #include "leases/records/record_store.h"
-#include "leases/tail_records.h"
 
 namespace tidelock::leases {
 
-void RecordStore::inherit(const RecordStore& lost, RecordRevision revision) {
-  for (const auto& [name, old] : lost.by_name_) {
-    if (old->removed) continue;
+void RecordStore::inherit(const RecordStore& lost, std::uint64_t slot, RecordRevision revision) {
+  UndoLog::Past past = lost.undo_.past(slot);
+  past.spaces.insert(lost.by_name_.begin(), lost.by_name_.end());  // Those that are unchanged.
+  for (const auto& [name, old] : past.spaces) {
+    if (old == nullptr || old->removed) continue;
     const SpaceRow& space = spaces_.add({old->name, old->quota, revision, revision});
     const Position position = spaces_.position_of(space);
     index(space);
-    for (const RecordKey* key : lost.index_of(*old).live()) {
-      const Version& row = *key->live();
-      add_version(index_at(position).enter(key->text()),
-                  {position, 0, key->text(), revision, row.created, row.version, row.value});
-    }
+    const auto add = [&](ByteView key, const Version& row) {
+      add_version(index_at(position).enter(key),
+                  {position, 0, key, revision, row.created, row.version, row.value});
+    };
+    for (const UndoLog::Replaced* each : past.records[name]) add(each->key, each->row);
+    const SpaceRow* present = lost.by_name_.contains(name) ? lost.by_name_.at(name) : nullptr;
+    if (present == nullptr) continue;
+    lost.index_of(*present).scan("", past.revision, [&](const RecordKey& key) {
+      if (const Version* row = key.at(past.revision)) add(key.text(), *row);
+      return true;
+    });
   }
 }
 
-std::vector<RecordWrite> RecordStore::staged_parts() const {
-  std::vector<RecordWrite> staged;
+std::vector<RecordWrite> RecordStore::staged_parts(std::uint64_t slot) const {
+  std::vector<RecordWrite> staged = undo_.past(slot).parts;
   for (Position position = 0; position < parts_.rows().shape().end; ++position) {
     const PartRow* part = parts_.rows().at(position);
     const SpaceRow* space = part != nullptr ? spaces_.at(part->space) : nullptr;
@@ -39,33 +44,6 @@ std::vector<RecordWrite> RecordStore::as_commits() const {
       const Commit put{
           .changes = {Commit::Put{Bytes(key->text()), Bytes(key->live()->value.view())}}};
       commits.push_back({space->name, RecordWrite::Finish{{}, 0, wire::encode(put)}});
-    }
-  }
-  return commits;
-}
-
-// Some of `tail` may have changed nothing, so this can go further back than it must.
-std::vector<RecordWrite> RecordStore::undoing(std::span<const TailWrite> tail) const {
-  std::map<ByteView, std::size_t> counts;
-  for (const TailWrite& each : tail) {
-    if (std::holds_alternative<RecordWrite::Finish>(each.write.step)) ++counts[each.write.space];
-  }
-  std::vector<RecordWrite> commits;
-  for (auto& [name, left] : counts) {
-    const auto space = by_name_.find(name);
-    if (space == by_name_.end()) continue;
-    const SpaceIndex::History& history = index_of(*space->second).history();
-    for (auto change = history.rbegin(); left > 0 && change != history.rend(); --left) {
-      const RecordRevision revision = change->second->revision;
-      Commit undo;
-      for (; change != history.rend() && change->second->revision == revision; ++change) {
-        const Bytes key(change->second->key->text());
-        const Version* before = change->second->key->at(revision.previous());
-        undo.changes.push_back(before != nullptr
-                                   ? Commit::Change(Commit::Put{key, Bytes(before->value.view())})
-                                   : Commit::Delete{{key}});
-      }
-      commits.push_back({Bytes(name), RecordWrite::Finish{{}, 0, wire::encode(undo)}});
     }
   }
   return commits;

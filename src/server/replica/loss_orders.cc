@@ -84,6 +84,17 @@ TailReport LossOrders::obey(const GiveHolds& order) {
   return {.holds_size = attempt_.holds.size()};
 }
 
+// Of two lists with one version, the later has replaced the earlier in a change of view.
+MembersReport LossOrders::obey(const ReadMembersBeyondDamage& /*order*/, Instant now) {
+  MembersReport report;
+  for (const nopaxos::Entry* entry : repair_.beyond_damage(applied(replica_.status()), now)) {
+    const nopaxos::ClusterConfig* config = config_in(*entry);
+    if (config == nullptr || config->members.version() < report.news.members.version()) continue;
+    report.news.members = config->members;
+  }
+  return report;
+}
+
 bool LossOrders::is_under_way(Slot origin) const {
   return origin != Slot{} && attempt_.origin == origin && replica_.status().entering == origin;
 }
@@ -105,9 +116,10 @@ void LossOrders::begin_history(const AcceptLoss& order) {
     }
     config.members = order.members;
   }
-  replica_.begin_history(order.loss.origin,
-                         machine_.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept,
-                                                     order.ended_ttl, config, &*holds));
+  replica_.begin_history(
+      order.loss.origin,
+      machine_.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept, order.ended_ttl,
+                                  config, &*holds, attempt_.start.value));
 }
 
 // Entries are read, and not executed, since one may be the request that crashes the state machine.
@@ -147,10 +159,7 @@ void LossOrders::read_tail(Slot after, Instant now) {
   if (attempt_.is_source) {
     stop_machine_();
     tail.accounts = machine_.principals();
-    if (status.executed > attempt_.start) {
-      tail.records.add(machine_.records().undoing(tail.records.all), leases::FoundIn::kHistory);
-    }
-    tail.records.add(machine_.records().staged_parts());
+    tail.records.add(machine_.records().staged_parts(attempt_.start.value));
   }
   attempt_.tail = wire::encode(tail);
 }

@@ -23,6 +23,7 @@ class LossOrders {
   void obey(const AcceptLoss& order, Instant now);
   [[nodiscard]] TailReport obey(const ReadTail& order, Instant now);
   [[nodiscard]] TailReport obey(const GiveHolds& order);
+  [[nodiscard]] MembersReport obey(const ReadMembersBeyondDamage& order, Instant now);
   [[nodiscard]] leases::Millis longest_ttl() const { return longest_ttl_; }  // See ReplicaReport.
 
  private:

@@ -48,23 +48,6 @@ TEST_F(MembersAfterALoss, WhatAnyLogRemovesStaysRemovedThoughTheFileListsIt) {
   EXPECT_EQ(held.list.sequencers[1].address, "");
 }
 
-TEST_F(MembersAfterALoss, ASilentReplicaThatALaterLogRemovesStaysRemovedWhileThreeAreLeft) {
-  const auto without = [&](std::uint64_t version, std::uint8_t place) {
-    return changed(version, [&](auto& list) { list.group.voters[place] = false; });
-  };
-  const std::vector<std::uint8_t> silent{1, 2, 3};
-  nopaxos::Membership group = nopaxos::Group{5};
-  group.version = {4};
-  HeldMembers held;
-  keep_replicas_removed(group, {silent.data(), 1}, std::vector{without(4, 1), without(5, 0)}, held);
-  EXPECT_THAT(held.removed, ElementsAre());
-
-  const std::vector later{without(5, 1), without(6, 2), without(7, 3)};
-  keep_replicas_removed(group, silent, later, held);
-  EXPECT_THAT(held.removed, ElementsAre("replica 1", "replica 2"));
-  EXPECT_EQ(group.size(), 3);
-}
-
 TEST_F(MembersAfterALoss, AChangeThatTheFileHasIsNotInDoubt) {
   const std::vector possible{ClusterConfig{}, without_proxy(5, 1)};
   const HeldMembers held = hold_members({}, possible, with_members(founders, possible[1].members));

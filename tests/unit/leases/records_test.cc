@@ -254,7 +254,7 @@ TEST_F(RecordStory, PartsAreUsedOnceAndLapse) {
   write(steps[0]);
   write(steps[1]);
   service.pass(kPartLasts + kTick);
-  EXPECT_THAT(service.machine.records().staged_parts(), IsEmpty());
+  EXPECT_THAT(service.machine.records().staged_parts(0), IsEmpty());
   EXPECT_TRUE(lacks_parts());
   EXPECT_EQ(list().at(0).version, 1);
 }
@@ -278,7 +278,7 @@ TEST_F(SmallSpace, PutsStopAtHalfOfTheQuotaButDeletesAndSmallerValuesDoNot) {
 TEST_F(SmallSpace, UnfinishedCommitsHaveABound) {
   for (std::uint64_t upload = 1; upload < 2000; ++upload)
     write({"s", RecordWrite::Stage{{upload}, 0, Bytes(kMaxCommitPart, 'p')}});
-  EXPECT_LE(service.machine.records().staged_parts().size() * kMaxCommitPart, 1 << 20);
+  EXPECT_LE(service.machine.records().staged_parts(0).size() * kMaxCommitPart, 1 << 20);
   put("small");
 }
 
@@ -298,7 +298,7 @@ TEST_F(SmallSpace, CommitsWhosePartsFindNoRoomAreDeferredAndLeaveNoneBehind) {
   }
   EXPECT_TRUE(deferred > 0 && deferred < finishes.size());
   EXPECT_EQ(list().at(0).version, finishes.size() - deferred);
-  EXPECT_THAT(service.machine.records().staged_parts(), IsEmpty());
+  EXPECT_THAT(service.machine.records().staged_parts(0), IsEmpty());
 }
 
 TEST_F(SmallSpace, ACommitWhoseConditionFailsLeavesNoPartsBehind) {
@@ -306,7 +306,7 @@ TEST_F(SmallSpace, ACommitWhoseConditionFailsLeavesNoPartsBehind) {
   write(steps[0]);
   write(steps[1]);
   EXPECT_EQ(reason(ada.write(Conditional{{"term", {1}}, steps[2]})), Reason::kConditionFailed);
-  EXPECT_THAT(service.machine.records().staged_parts(), IsEmpty());
+  EXPECT_THAT(service.machine.records().staged_parts(0), IsEmpty());
 }
 
 TEST_F(SmallSpace, TheQuotaRaisesTheFloorAndTimeNeverDoes) {
@@ -506,6 +506,67 @@ TEST_F(RecordStory, ALossKeepsTheRecordsAboveEveryEarlierRevision) {
   EXPECT_EQ(changes_after(renewed).size(), 1);
 }
 
+// A follower has run only the saved slots. The quota is so small that the history forgets changes
+// that are not saved, and the tail also compacts, removes and adds the spaces.
+TEST(RecordsOfALeader, AreAtALossAsOnAFollowerThatHasOnlyTheSavedSlots) {
+  constexpr std::uint64_t kSlots = 150;
+  const auto successor = [](std::uint64_t seed, std::uint64_t slots, std::uint64_t saved) {
+    Service service;
+    User ada(service);
+    std::mt19937_64 random(seed);
+    Token newest;
+    for (std::uint64_t slot = 1; slot <= slots; ++slot) {
+      service.machine.begin_slot(slot, std::min(saved, slot - std::min(slot, random() % 20)));
+      const Bytes space = random() % 2 == 0 ? "a" : "b";
+      const Bytes key = fmt::format("k{}", random() % 6);
+      const SpaceQuota quota{(1 << 20) + slot, 1'000'000'000};
+      const auto commit = [&](const Commit::Change& change) {
+        for (const RecordWrite& step : steps_of(space, {.changes = {change}}, {slot})) {
+          const Result result = ada.write(step);
+          if (is<Committed>(result)) newest = as<Committed>(result).revision;
+        }
+      };
+      const std::uint64_t draw = random() % 20;
+      if (draw < 3) ada.write(RecordWrite{space, RecordWrite::Add{quota}});
+      if (draw == 3) ada.write(RecordWrite{space, RecordWrite::Set{quota.bytes}});
+      if (draw == 4) ada.write(RecordWrite{space, RecordWrite::Compact{newest}});
+      if (draw == 5 || draw == 6) commit(RecordDelete{kAllKeys});
+      if (draw == 6) ada.write(RecordWrite{space, RecordWrite::Remove{}});
+      if (draw == 7 || draw == 8) commit(RecordDelete{{key}});
+      if (draw > 8)
+        commit(RecordPut{key, Bytes(draw % 2 == 0 ? 60'000 : 5, char('a' + slot % 26))});
+    }
+    Service next;
+    EXPECT_TRUE(restore_into(
+        next.machine,
+        service.machine.successor_snapshot({.counts_from = 1'000'000}, LeaseMachine::Keys::kInForce,
+                                           {}, {}, nullptr, saved)));
+    Bytes all = wire::encode(next.send(RecordRead{"", RecordRead::Describe{}}));
+    all += wire::encode(next.machine.records().as_commits());
+    for (const char* space :
+         {"a", "b"}) {  // These show when a record was created, and its version.
+      all += wire::encode(next.send(RecordRead{space, RecordRead::List{{"", 0}, {}, 0, 0}}));
+    }
+    return all;
+  };
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    const std::uint64_t saved = kSlots - 2 * seed - 1;
+    EXPECT_TRUE(successor(seed, kSlots, saved) == successor(seed, saved, saved)) << seed;
+  }
+}
+
+TEST_F(RecordStory, ALeadersTailHasTheSavedPartsOfACommitThatItHasRun) {
+  const std::vector steps = steps_of("s", {.changes = {RecordPut{"k", Bytes(2000, 'v')}}}, {7});
+  write(steps[0]);
+  write(steps[1]);
+  service.machine.begin_slot(2, 1);
+  ASSERT_TRUE(is<Committed>(write(steps.at(2))));
+  EXPECT_EQ(wire::encode(service.machine.records().staged_parts(1)),
+            wire::encode(std::vector{steps[0], steps[1]}));
+  service.machine.begin_slot(3, 2);
+  EXPECT_TRUE(service.machine.records().staged_parts(1).empty()) << "it forgets what is saved";
+}
+
 TEST_F(RecordStory, TheCommitsInTheTailsAreJoinedAndGivenOnceEach) {
   const Commit large{.changes = {RecordPut{"k", Bytes(2000, 'v')}}};
   const std::vector steps = steps_of("s", large, {7});
@@ -525,7 +586,7 @@ TEST_F(RecordStory, TheCommitsInTheTailsAreJoinedAndGivenOnceEach) {
 
   std::vector tails{source.tail(), wire::decode<Tail>(wire::encode(other.tail())).value()};
   tails[0].accounts = service.machine.principals();
-  tails[0].records.add(service.machine.records().staged_parts());
+  tails[0].records.add(service.machine.records().staged_parts(0));
   const std::vector commits = doubted_commits(tails);
   ASSERT_EQ(commits.size(), 2);
   EXPECT_EQ(wire::encode(commits[0].commit.value()), wire::encode(large));

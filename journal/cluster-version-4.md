@@ -14,6 +14,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | [Lanes by name](lanes.md), and their two records in a snapshot | built |
 | Permanent records, committed in parts | [built](records.md), without the anchors that etcd's leases need. A part is an ordinary request. |
 | Compact `Forward`s and `Answers` | [built](#the-proxies-link). They store nothing, but wait for the version as any new message does. |
+| A first `Get` or `Inspect` that cannot list all the holders lists only a few | [built](short-answers.md). It changes no request, and stores nothing. |
 | Messages in pieces, for a small MTU | [built](small-mtus.md). It needs no cluster version. |
 
 ## The problem

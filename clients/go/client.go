@@ -69,8 +69,8 @@ func (c *Client) Get(ctx context.Context, name string) (NameInfo, error) {
 	return c.GetAfter(ctx, name, 0)
 }
 
-// GetAfter gives the holders whose tokens are above after, as many as fit. To see all those of a
-// shared name, pass the last token of each answer until an answer has none.
+// GetAfter gives the holders whose tokens are above after, or the first few if not all fit. To see
+// all those of a shared name, pass the last token of each answer until an answer has none.
 func (c *Client) GetAfter(ctx context.Context, name string, after Token) (NameInfo, error) {
 	return c.session.inspect(ctx, get{name, after})
 }

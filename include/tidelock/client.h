@@ -94,8 +94,8 @@ class Client {
                          std::optional<Token> victim = {});
 
   // Each read reflects every call that had ended before it began.
-  // get() gives the holders whose tokens are above `after`, as many as fit. To see all those of a
-  // shared name, pass the last token of each answer until an answer has none.
+  // get() gives the holders whose tokens are above `after`, or the first few if not all fit. To see
+  // all those of a shared name, pass the last token of each answer until an answer has none.
   Pending<NameInfo> get(std::string name, Token after = 0);
   // Gives only waiters: those whose places are above `after`. Page on as for get().
   Pending<NameInfo> waiters(std::string name, Token after = 0);

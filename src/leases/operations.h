@@ -111,7 +111,8 @@ struct Lease {
   Bytes name;
   std::uint32_t holder_count = 0;
   std::uint32_t waiter_count = 0;  // Including those that have been called, or are being skipped.
-  std::vector<Holder> holders;  // Oldest first. Get gives as many as fit; Busy and Page give one.
+  // Oldest first. Busy and Page give one. A first Get gives all, or a few if not all fit.
+  std::vector<Holder> holders;
 };
 
 struct Inspected {

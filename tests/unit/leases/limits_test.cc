@@ -63,7 +63,7 @@ TEST_F(Bounds, TheLargestRequestFitsADatagram) {
   EXPECT_EQ(reason(ada.write(gang)), Reason::kInvalid);
 }
 
-TEST_F(Bounds, GetCountsAllSharersAndListsTheOldestThatFit) {
+TEST_F(Bounds, GetCountsAllSharersAndListsTheOldest) {
   const Bytes name(kMaxName, 'n');
   const Terms terms{24h, kShared, Bytes(kMaxValue, 'v')};
   const Handle oldest = ada.hold(name, terms);
@@ -72,8 +72,43 @@ TEST_F(Bounds, GetCountsAllSharersAndListsTheOldestThatFit) {
 
   const Lease lease = service.get(name);
   EXPECT_EQ(lease.holder_count, kShared);
-  EXPECT_EQ(lease.holders.size(), 2U);
+  EXPECT_EQ(lease.holders.size(), 1U);
   EXPECT_EQ(lease.holders.at(0).token, oldest.token);
+  EXPECT_EQ(as<Lease>(service.send(Get{name, oldest.token})).holders.size(), 2U);
+}
+
+// A program that reads one answer of a name with few holders must still see them all.
+TEST(ManyHolders, AFirstAnswerIsWholeIfItEverWasAndOtherwiseShort) {
+  for (const std::size_t value_bytes : {0, 48, 256}) {
+    for (const bool inspects : {false, true}) {
+      Service old({}, nopaxos::kVersion3);
+      Service today;
+      const auto page = [&](Service& service, Token after) {
+        const Get get{"pool", after};
+        return inspects ? as<Inspected>(service.send(Inspect{get})).lease
+                        : as<Lease>(service.send(get));
+      };
+      std::vector<Token> granted;
+      while (granted.size() < 60) {
+        const Terms terms{1h, kShared, Bytes(value_bytes, 'v')};
+        User(old).hold("pool", terms);
+        granted.push_back(User(today).hold("pool", terms).token);
+        const Lease first = page(today, {});
+        EXPECT_EQ(first.holder_count, granted.size());
+        if (page(old, {}).holders.size() == granted.size()) {
+          EXPECT_EQ(first.holders.size(), granted.size());
+        } else {
+          EXPECT_EQ(first.holders.size(), value_bytes == 0 ? 5U : 1U);
+        }
+        std::vector<Token> seen;
+        for (Lease next = first; !next.holders.empty(); next = page(today, seen.back())) {
+          for (const Holder& holder : next.holders) seen.push_back(holder.token);
+        }
+        EXPECT_EQ(seen, granted);
+      }
+      EXPECT_GT(page(old, {}).holders.size() + (inspects ? 1 : 0), page(today, {}).holders.size());
+    }
+  }
 }
 
 TEST_F(Bounds, ListPagesThroughAPrefixInOrderWhateverTheSizes) {

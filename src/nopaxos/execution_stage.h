@@ -122,7 +122,7 @@ class ExecutionStage {
   StateMachine& machine_;
   std::size_t depth_;
   bool drafting_ = false;
-  std::deque<std::unique_ptr<Desk>> desks_;  // Of the jobs that have begun and not finished.
+  std::deque<std::unique_ptr<Desk>> desks_;         // Of the jobs that have begun and not finished.
   std::vector<std::unique_ptr<Desk>> spare_desks_;  // The last is the likeliest to be in the cache.
   std::size_t since_rest_ = 0;  // Jobs that nobody awaited, since there was last no work.
 };

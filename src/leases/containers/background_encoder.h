@@ -33,7 +33,7 @@ class BackgroundEncoder {
   }
   [[nodiscard]] bool empty() const { return taken_ == added_; }
   [[nodiscard]] bool is_ready();  // Whether the oldest task has run.
-  [[nodiscard]] Bytes take();  // The oldest task's.
+  [[nodiscard]] Bytes take();     // The oldest task's.
 
  private:
   struct alignas(kCacheLine) Task {

@@ -24,7 +24,7 @@ class ClaimSaver {
   ~ClaimSaver() { table_.rows().end_snapshot(); }
 
   // Each returns true once it has saved all.
-  bool continue_rows(Bytes& rows);         // The next of the other rows replace these.
+  bool continue_rows(Bytes& rows);  // The next of the other rows replace these.
   [[nodiscard]] bool has_rows_ready() { return encoder_ && encoder_->is_ready(); }  // For that.
   bool continue_bounds(std::size_t most);  // Until `saved` has that many bytes.
 

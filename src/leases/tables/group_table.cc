@@ -59,7 +59,7 @@ std::variant<SeatGroup*, Result> GroupTable::open(PrincipalId owner, const Quota
 // Further groups are scarce, so one whose leases were all released does not wait for their
 // deadlines.
 void GroupTable::patrol(std::size_t steps, Settle settle) {
-  constexpr std::size_t kSeatsPerStep = 64;  // So it still passes rows faster than they come.
+  constexpr std::size_t kSeatsPerStep = 64;   // So it still passes rows faster than they come.
   constexpr std::size_t kFewestFetched = 16;  // A slot has only a few steps.
   const auto exists = [this](Token token) { return claims_.find(token) != nullptr; };
   const auto& clients = clients_.by_id();

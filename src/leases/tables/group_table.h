@@ -91,7 +91,7 @@ class GroupTable {
   Table<SeatGroup> rows_;
   HashIndex<Key, const SeatGroup, &key_of> by_key_;
   std::size_t fetched_for_patrol_ = 0;  // Rows whose clients are on their way to the cache.
-  Usage extra_;  // The groups beyond each client's kOwnGroups.
+  Usage extra_;                         // The groups beyond each client's kOwnGroups.
 };
 
 }  // namespace tidelock::leases

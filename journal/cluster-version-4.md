@@ -11,6 +11,8 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | Disk format 14, backup format 10, and a mark in new keys | built. The files' layouts are those of version 3. |
 | The journal is not compressed | built |
 | One bit of doubt in each batch | [built](doubt-and-rivals.md), with a principal's rival's time. The batch's mark has six more free bits. |
+| `Votes` with no digests, from a replica that waits for its disk | [built](doubt-and-rivals.md#three-regressions) |
+| A late `Confirm` takes a turn back from a later waiter | [built](doubt-and-rivals.md#three-regressions) |
 | [Lanes by name](lanes.md), and their two records in a snapshot | built |
 | Permanent records, committed in parts | [built](records.md), without the anchors that etcd's leases need. A part is an ordinary request. |
 | Compact `Forward`s and `Answers` | [built](#the-proxies-link). They store nothing, but wait for the version as any new message does. |

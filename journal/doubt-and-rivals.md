@@ -76,17 +76,50 @@ The simulated fleets' overloads, which have doubt only for moments, hand over up
 - **That silence during a stall shows a firewall.** It added 2 s to every outage.
 - **That the clock may stand as soon as most proxies fail and no client is heard.** A blinking link has rivals behind it, so the clock runs for the first second.
 
+## Three regressions
+
+**An outage took 2 s from every lease** if the sequencer still heard the replicas (P5d). The clock took any wait in which a majority pinged for a wait on disks. With five real replicas cut from each other for 4 s, a lease lost 1.99 s.
+The simulator's invariant allowed 2 s in every outage, so it missed this. It now allows 100 ms unless a simulated write was really slow.
+
+| how the sequencer tells slow disks from an outage | verdict |
+|---|---|
+| A `Ping` says "in a view" | Only reasoned. Replicas are in a view while all stamps are lost, or the leader's execution hangs, and they notice a lost leader only after a timeout that stretches. |
+| Patience follows the latest saves | Only reasoned. The save that ends one outage is slow, so the next outage would count. So would any outage on a long link. |
+| Count the wait afterwards, once its cause is known | Unsafe. A lease that was stamped during the wait would be charged for time before its grant. |
+| **A replica says that it waits for its disk** | Chosen. It sends `Votes` with no digests once its writes take 40 ms. The clock runs while the leader and a majority are heard in one view, and are no quorum without such replicas. |
+
+That has a price. A large call that keeps being lost makes the leader step down again and again, and each election waits out a backoff of 150 to 400 ms. The clock had run through those outages, and now stands in them.
+So in `large_stamps_lost` a waiter is 4.9 to 5.2 s late, where it was 4.2. The needless elections are the failure detector's fault, and remain.
+
+**Behind syncs of 1 s, waiters missed their turns** (P8a), at 6 to 8 of 10 seeds. The first waiter's turn had ended when its `Confirm` arrived, so the second was called, and missed its turn too. The name passed on 14.7 s late, where 13 are allowed.
+
+| rule | verdict |
+|---|---|
+| A longer turn | Dead waiters would cost over the 4 s of P8b. |
+| A turn ends only once a rival has been heard since | The first guess, and only reasoned. It needs state for each turn, and one call of a rival does not show that the first waiter has had a round trip. |
+| **A late `Confirm` takes the name back from a later waiter that has not confirmed** | Chosen. A called waiter believes nothing, so that is safe. It needs no state, and dead waiters cost no more. Gangs had this rule already. |
+
+Seeds 1 to 10 now all take 12.7 s, and no second waiter passes a first.
+
+**Before `finalize`, dead proxies were awaited for 60 s,** and again by each sequencer that started. A slow clock delays every waiter, so it again waits for 30 s, and the frontends again tell a successor how much of that is left.
+The other side of that trade is as in 0.4.0 too: holders that reach no frontend lose their leases after 30 s, if some other client is served.
+
+**A blinking link** kept 300 ms of doubt after each stall, for clients that search. They try every 200 ms, so it is now 210. With the link down for 400 ms of each second, a waiter's delay beyond the outages was:
+
+| doubt after a stall | simulated, three seeds | real processes | |
+|---|---|---|---|
+| 300 ms | 1.6 to 1.9 s | 1.5 s | |
+| 210 ms | 0.8 to 1.2 s | 0.4 and 0.6 s | chosen |
+| 10 ms | none | none | It would count as calm the moments of service that a searching holder misses. |
+
+`slow-standby` must again hand over within 100 ms at its two seeds. Ten of 16 seeds take 0.20 to 0.29 s, which is [a known issue](bugs/a-turn-behind-a-failing-frontend.md).
+
 ## What is left
 
 `Doubt` replaces `Pace`, `Recovery`, `Flapping` and `LostCalls`. It still guesses, but a false alarm now costs a waiter 2 s, so no sequencer hands its guesses on.
 The stamper's wait for a new session's backlog stays: it is what keeps holders safe before `finalize`, and it gates the unlogged reads.
 
-- Before `finalize`, waiters fare worse than under 0.4.0 in two cases. Dead proxies are awaited for 60 s, not 30, and again by each sequencer that starts. A large call that keeps being lost stops the clock.
-- **P5d is broken where the sequencer hears replicas that have no leader.** The clock takes any wait in which a majority pings for a wait on disks, and runs for 2 s of it. With five real replicas cut from each other for 4 s, a lease lost 1.99 s; under 0.4.0 it lost 0.09 s. The simulator's invariant allows 2 s in every outage, so it missed this.
-  A `Ping` does not say whether its replica is in a view, and a replica whose disk hangs repeats no vote. Either the `Ping` must say so from cluster version 4, or the clock's patience must follow the latest saves. Neither has been tried.
-- **Behind syncs of 1 s the promise is missed,** at 6 of 10 seeds, and at 8 with smaller datagrams. Crediting 1.5 s for a call had mended only the test's own seed. In a trace, calls reached the log 2 to 3 s apart, and the lease yielded 8.9 s after its deadline, at the first waiter's fourth call.
-  That waiter's turn had ended when its `Confirm` arrived 1.8 s later, so the second waiter was called, and missed its turn too. The first got the name with its next call, 14.7 s late where 13 are allowed.
-  A turn in doubt ends when its waiter counts as silent, which is sooner than such a round trip. A longer turn would let dead waiters cost more. The rule that is missing is probably the lease's own: a turn yields only to a rival that has been heard since.
-- A link that is down for 400 ms of each second stops the clock each time, so the rival's 2 s take 4. The old clock was sooner there.
+- Before `finalize`, a large call that keeps being lost stops the clock, which it did not under 0.4.0. Only `LostCalls` told the stamper that no renewal was among the losses.
+- A link that is down for half of each second or more keeps the doubt up, so a waiter is up to 1.6 s later than the outages alone would make it.
 - The fleet that relapsed under a flood (seed 81400150176) no longer did in 100 runs. Why was not traced.
 - Waiting gangs still poll. One now asks again by its holder's deadline, but it is not told of a release, so a long line of gangs still drains slowly.

@@ -64,7 +64,7 @@ struct FrontendHeartbeat {
   bool cut_off = false;      // It has no direct link with the sequencer that stamps.
   bool urgent_late = false;  // Due renewals are not being served (rule 5).
   bool has_clients = false;  // One has called just now. An operator's health check does not count.
-  std::optional<Duration> awaits_proxies_for;  // Only release 0.4.0 sets it.
+  std::optional<Duration> awaits_proxies_for;  // Doubt's, before cluster version 4.
   std::uint32_t busy_hosts = 0;                // That have ordinary calls open.
   RouteDigest route;                           // Of the last InService that it received.
   std::vector<Demand> demands;
@@ -135,7 +135,7 @@ struct HeartbeatReply {
   std::uint32_t busy_hosts = 0;                // The most that any frontend has reported.
   std::uint32_t urgent_share_factor = 1;       // For each host's share, while saves are slow.
   bool saves_slowly = false;                   // The last save was slow.
-  std::optional<Duration> awaits_proxies_for;  // Only release 0.4.0 sets it.
+  std::optional<Duration> awaits_proxies_for;  // Doubt's, before cluster version 4.
   std::vector<Allowance> allowances;
   Instant sent_at;
   bool detoured = false;    // It is from the sequencer that stamps, and a standby passes it on.

@@ -67,6 +67,9 @@ struct Votes {
   JournalSpace journal;
   Duration heard{};  // The latest Heartbeat's clock, echoed. The votes were sent after that time,
   Duration age{};    // and at most this long after their write.
+
+  // From cluster version 4. It has no vote to give until a slow write ends, so lease time runs on.
+  [[nodiscard]] bool awaits_disk() const { return digests.empty(); }
 };
 
 // Leader to sequencer: one part of what a slot's execution gave, as concatenated Outputs. Zero

@@ -2,7 +2,6 @@
 // rule that is generous only with names that nobody wants.
 #include "sim/flooder.h"
 #include "sim/holders.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -240,7 +239,14 @@ const std::vector<Trouble>& troubles() {
       {"lost_zone", {.proxies = 6, .weather = {.between_sites = 500us, .loss = 0.01}}, lost_zone},
       {"one_proxy_flooded", {.proxies = 3, .costs = {.receive = 200us}}, flooded_proxies(20'000)},
       {"proxies_dead", three, dead_proxies(3, 20s)},
-      {"all_stranded", three, dead_proxies(3, 50s), 50s, strand_all},
+      {"all_stranded_for_25_s", three, dead_proxies(3, 25s), 25s, strand_all},
+      // A slow clock awaits the proxies for only 30 s while a visitor is served, as in 0.4.0.
+      {.name = "all_stranded",
+       .plan = three,
+       .inflict = dead_proxies(3, 50s),
+       .excused = 50s,
+       .prepare = strand_all,
+       .spares_holders_before_finalize = false},
       {"holders_stranded", three, dead_proxies(3, 20s), 0s, strand_holders, true},
       {"survivor_drops_30", eight, lossy_survivor(30), 10s, strand_all, true},
       {"survivor_drops_70", eight, lossy_survivor(70), 10s, strand_all, true},
@@ -254,9 +260,12 @@ const std::vector<Trouble>& troubles() {
       {"syncs_of_300_ms", {}, syncs_of(300ms), 4 * 600ms},
       {"syncs_of_1_s", {}, syncs_of(1s), 4 * 2s},
       {"links_of_80_ms", three, slow_links, 4 * 480ms},
-      {"large_stamps_lost", {}, large_stamps_lost},
+      // Its failovers leave nothing saved for over half of the time.
+      {"large_stamps_lost", {}, large_stamps_lost, 1500ms},
       {"flapping_150_150", {}, flapping(150ms, 150ms), 6s},
       {"flapping_150_70", {}, flapping(150ms, 70ms), 8s},
+      {"flapping_300_250", {}, flapping(300ms, 250ms), 6500ms},
+      {"flapping_400_600", {}, flapping(400ms, 600ms), 4800ms},
       {"blinking_proxies", three, blinking_proxies},
       {.name = "firewall",
        .inflict = [](Contest& run) { run.trap_for(with_clients(), 8s); },
@@ -302,7 +311,6 @@ TEST_P(InTrouble, HoldersKeepTheirLeasesAndRivalsGetTheDeadOnes) {
   const Duration bound = kLateInTrouble + trouble.excused;
   EXPECT_LE(got.late[Contest::kTries], bound);
   EXPECT_LE(got.late[Contest::kReads], 60s);
-  if (trouble.name == "syncs_of_1_s") KNOWN_ISSUE(got.late[Contest::kWaits] <= bound);
   EXPECT_LE(got.late[Contest::kWaits], bound);
 }
 

@@ -32,8 +32,7 @@ const std::set<std::string_view> kTroubles{"proxies-paused",
                                            "burst-3-thin",
                                            "burst-6-thin",
                                            "back-pressure",
-                                           "lasting-overload",
-                                           "slow-standby"};
+                                           "lasting-overload"};
 // In these some waiters are unheard while other clients are served, so only their own bounds apply.
 const std::set<std::string_view> kWaitersCutOff{"proxies-killed-narrow-fallback",
                                                 "proxies-killed-partial-fallback"};

@@ -461,9 +461,22 @@ TEST(DeadProxiesBeforeFinalize, DelayAHandoverByHalfAMinuteAtMost) {
   const Holders holders(cluster, 10);
   const Handover handover(cluster);
   for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
-  const bool in_time = handover.is_done_within(31s);
-  ASSERT_TRUE(handover.is_done_within(62s));
-  KNOWN_ISSUE(in_time);
+  EXPECT_TRUE(handover.is_done_within(31s));
+  EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
+}
+
+TEST(DeadProxiesBeforeFinalize, AreNotAwaitedAgainAfterSequencersRestartInTurn) {
+  Cluster cluster({.proxies = 2, .disks_version = nopaxos::kVersion3});
+  const Holders holders(cluster, 10);
+  for (ProxyHost& proxy : cluster.proxies()) proxy.crash();
+  cluster.run_for(32s);
+  for (int i = 0; i < 2; ++i, cluster.run_for(2s)) {
+    SequencerHost& sequencer = cluster.sequencer();
+    sequencer.crash();
+    cluster.run_for(1s);
+    sequencer.start();
+  }
+  EXPECT_TRUE(Handover(cluster).is_done_within(100ms));
 }
 
 // A sequencer that starts awaits them anew.

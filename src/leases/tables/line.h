@@ -59,6 +59,9 @@ class Line {
   // Each of these gives null if there is no such place.
   [[nodiscard]] const Claim* first_active(LeaseTime now) const;  // Of those yet to be called.
   [[nodiscard]] const Claim* missed_turn(LeaseTime now) const;
+  [[nodiscard]] const Claim* last_called() const {  // Whose turn ends last.
+    return called_.empty() ? nullptr : called_.rbegin()->second;
+  }
   [[nodiscard]] const Claim* called_member() const {  // Of a gang. Its turn has no end.
     const bool has = !called_.empty() && called_.rbegin()->first.active_until == kMembersDeadline;
     return has ? called_.rbegin()->second : nullptr;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint64_t kVotesPerMessage = 128;
 constexpr std::uint64_t kVotesRepeated = 64;
+constexpr Duration kSlowWrite = 40ms;  // Well before lease time would stop for lack of a save.
 
 Slot back_from(Slot slot, std::uint64_t steps) {
   return {slot.value - std::min(slot.value, steps)};
@@ -27,10 +28,28 @@ Instant Voter::date_write(Instant now) {
   return now - std::max(asleep - before_last, Duration::zero());
 }
 
+void Voter::report_slow_disk() {
+  const Log& log = ledger_.log();
+  if (context_.detector.seen().write_time < kSlowWrite || ledger_.durable_end() >= log.end() ||
+      log.config().version < kVersion4 ||
+      context_.now() - reported_at_ < context_.timing().heartbeat / 2) {
+    return;
+  }
+  reported_at_ = context_.now();
+  context_.network.send(sequencer_node(log.session().sequencer_index),
+                        Votes{ledger_.view(), log.session().number});
+}
+
 void Voter::advance(Slot saved) {
+  if (!ledger_.may_vote()) return;
+  vote(saved);
+  report_slow_disk();
+}
+
+void Voter::vote(Slot saved) {
   const Log& log = ledger_.log();
   const Slot last = ledger_.durable_end();
-  if (!ledger_.may_vote() || last < log.trimmed()) return;
+  if (last < log.trimmed()) return;
   const Mark durable = log.prefix(last).mark;
   const bool is_new = view_ != ledger_.view() || voted_ != durable;
   if (!is_new && !repeat_) return;

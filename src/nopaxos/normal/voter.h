@@ -21,6 +21,8 @@ class Voter {
 
  private:
   Instant date_write(Instant now);
+  void vote(Slot saved);
+  void report_slow_disk();
 
   Context& context_;
   const Ledger& ledger_;
@@ -31,6 +33,7 @@ class Voter {
   std::optional<std::pair<Duration, Duration>> asleep_at_votes_;
   Heartbeat heard_;  // The latest, of any session that the log has ended in.
   bool repeat_ = false;
+  Instant reported_at_;
 };
 
 }  // namespace tidelock::nopaxos

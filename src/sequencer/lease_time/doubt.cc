@@ -14,7 +14,8 @@ constexpr Duration kSilence =
 constexpr int kCrowd = 10;  // Fewer connections may well have died together.
 // Frontends keep their calls through a stall of the log. But if stalls follow each other, the
 // clients' links may be blinking too, and a searching client misses most moments of service.
-constexpr Duration kSearchBetweenStalls = 300ms;
+// It has tried again within this time.
+constexpr Duration kSearchBetweenStalls = kMaxDeferral + 10ms;
 // Sooner than it is taken off the list, so that an outage takes only 100 ms from a lease.
 constexpr int kMissedHeartbeats = 7;
 
@@ -36,6 +37,10 @@ void Doubt::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, bool
   }
   if (heartbeat.has_clients && heartbeat.in_service && !first.stalled) {
     if (std::exchange(client_at_, now) == Instant::min()) crowd_awaited_ = {};
+  }
+  if (const std::optional left = heartbeat.awaits_proxies_for; left && !heartbeat.cut_off) {
+    unseen_awaited_until_ =
+        std::min(unseen_awaited_until_, served_ + std::clamp(*left, 0ns, kAwaitedOnASlowClock));
   }
   Frontend& entry = frontends_[frontend];
   entry = {.heard_at = now,
@@ -66,7 +71,12 @@ void Doubt::update(const Signs& signs, Instant now) {
   const Duration gap = now - std::min(std::exchange(updated_at_, now), now);
   const bool was_paused = gap > settings_.failure_timeout;
   const Duration elapsed = was_paused ? settings_.heartbeat_interval : gap;
-  const Roll roll = call_roll(now);
+  const Roll roll = call_roll(signs.slows_clock, now);
+  // A minority that died long ago must not cut short a successor's wait for the others.
+  const bool most_are_absent =
+      2 * roll.present < std::max<std::size_t>(roll.needed, settings_.proxies);
+  awaits_proxies_for_ =
+      signs.slows_clock && most_are_absent ? std::optional(roll.awaited_for) : std::nullopt;
   // A frontend that loses calls on its own link says nothing of the others.
   const bool is_down = gap > settings_.timing().outage || signs.log_is_down ||
                        (signs.loses_batches && roll.any_loses_renewals);
@@ -110,13 +120,18 @@ void Doubt::note_outage(Duration more, Duration most) {
 
 // It makes no difference whether the clients seem to have moved to other frontends, since no server
 // can see a client that cannot reach those.
-Doubt::Roll Doubt::call_roll(Instant now) {
+Doubt::Roll Doubt::call_roll(bool slows_clock, Instant now) {
   const auto is_heard = [&](const Frontend& it) {
     return now - it.heard_at <= kMissedHeartbeats * settings_.heartbeat_interval;
   };
-  const auto is_awaited = [&](const Frontend& it) { return served_ - it.served_by < kAwaited; };
-  absl::erase_if(frontends_,
-                 [&](auto& it) { return !is_heard(it.second) && !is_awaited(it.second); });
+  const auto awaited_for = [&](const Frontend& it) {
+    if (!slows_clock) return it.served_by + kAwaited - served_;
+    const bool is_unseen = it.served_at == Instant::min();
+    return (is_unseen ? unseen_awaited_until_ : it.served_by + kAwaitedOnASlowClock) - served_;
+  };
+  absl::erase_if(frontends_, [&](auto& it) {
+    return !is_heard(it.second) && served_ - it.second.served_by >= kAwaited;
+  });
   Roll roll;
   std::size_t seen = 0;
   std::size_t left = 0;
@@ -126,7 +141,8 @@ Doubt::Roll Doubt::call_roll(Instant now) {
     roll.any_loses_renewals |= is_heard(it) && it.loses_renewals;
     if (frontend.node().role != Role::kProxy) continue;
     ++seen;
-    if (!is_awaited(it)) continue;
+    if (awaited_for(it) <= 0ns) continue;
+    if (!serves) roll.awaited_for = std::max(roll.awaited_for, awaited_for(it));
     ++roll.needed;
     roll.unseen += it.served_at == Instant::min() ? 1 : 0;
     left += it.leaving ? 1 : 0;
@@ -137,7 +153,8 @@ Doubt::Roll Doubt::call_roll(Instant now) {
   // A proxy that stops cleanly is not awaited, as long as its clients have another to go to.
   if (roll.present > 0) roll.needed -= left;
   // After a power cut the proxies may start last, and one by one.
-  if (served_ >= kAwaited || seen >= settings_.proxies) return roll;
+  if (awaited_for({}) <= 0ns || seen >= settings_.proxies) return roll;
+  roll.awaited_for = std::max(roll.awaited_for, awaited_for({}));
   roll.needed += settings_.proxies - seen;
   roll.unseen += settings_.proxies - seen;
   return roll;

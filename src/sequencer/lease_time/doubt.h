@@ -5,14 +5,15 @@
 //   - while a crowd of holders has fallen silent all at once;
 //   - after an outage, while clients may still search for a frontend and any backlog lasts.
 //
-// A false alarm keeps no name from a rival that is heard, so this need not be exact, and no
-// successor is told of it. Nothing here affects safety. See journal/doubt-and-rivals.md.
+// From cluster version 4, a false alarm keeps no name from a rival that is heard, so this need not
+// be exact. Nothing here affects safety. See journal/doubt-and-rivals.md.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "nopaxos/settings.h"
 #include "protocol/frontend_messages.h"
@@ -24,6 +25,9 @@ class Doubt {
  public:
   // Silent proxies, or a silent crowd, are awaited for as long as an overdue lease is kept.
   static constexpr Duration kAwaited = 60s;
+  // Before cluster version 4, doubt slows the clock and so delays every waiter. Proxies then get
+  // only this long, and a successor does not begin it anew.
+  static constexpr Duration kAwaitedOnASlowClock = 30s;
   static constexpr Duration kLongestSearch = 2s;  // A client has then tried every address.
 
   // What the sequencer sees by itself.
@@ -32,7 +36,8 @@ class Doubt {
     bool loses_batches = false;    // Some have lately become no-ops.
     bool lacks_frontends = false;  // One has no detour, or the sequencers' own are needed and fail.
     std::uint64_t renewers =
-        0;  // A bit for each connection that has renewed since the last update.
+        0;                     // A bit for each connection that has renewed since the last update.
+    bool slows_clock = false;  // It stamps, and its batches cannot say that they are in doubt.
   };
 
   explicit Doubt(const Settings& settings) : settings_(settings) {}
@@ -46,6 +51,8 @@ class Doubt {
   void note_new_cluster();  // Nobody holds a lease yet, so servers that start now end no outage.
 
   [[nodiscard]] Service service() const;
+  // For a successor, while most proxies are gone and that slows the clock.
+  [[nodiscard]] std::optional<Duration> awaits_proxies_for() const { return awaits_proxies_for_; }
 
  private:
   struct Frontend {
@@ -63,11 +70,12 @@ class Doubt {
     std::size_t remembered = 0;  // In service a moment ago,
     std::size_t present = 0;     // and just now,
     std::size_t prompt = 0;      // and not late.
+    Duration awaited_for{};      // The longest that an absent one has left.
     bool any_late = false;       // Of all frontends.
     bool any_loses_renewals = false;
   };
 
-  [[nodiscard]] Roll call_roll(Instant now);
+  [[nodiscard]] Roll call_roll(bool slows_clock, Instant now);
   [[nodiscard]] bool misses_crowd(std::uint64_t renewers, Duration elapsed, Instant now);
   void note_outage(Duration more, Duration most);
 
@@ -77,6 +85,9 @@ class Doubt {
   Instant updated_at_ = kNever;
   Instant client_at_ = Instant::min();  // When one last called.
   Duration served_{};                   // For how long clients have been calling and served.
+  // What `served_` is when a slow clock stops waiting for the proxies that have never served us.
+  Duration unseen_awaited_until_ = kAwaitedOnASlowClock;
+  std::optional<Duration> awaits_proxies_for_;
 
   bool is_new_cluster_ = false;
   bool is_strained_ = true;

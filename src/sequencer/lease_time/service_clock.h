@@ -21,7 +21,7 @@ enum class Service : std::uint8_t {
 //
 // - It stands still while nothing is saved and answered. The stamps of an outage are saved in the
 //   end, and their readings would count against every lease. It also begins that way, or each
-//   session of an outage would take its share.
+//   session of an outage would take its share. Only slow disks are no outage, for 2 s.
 // - It skips a pause of this process. A sequencer that gets a moment of CPU now and then saves a
 //   tick each time, but serves hardly any holder.
 // - Time is in doubt while the service is, and once the renewals' last save is too long ago.
@@ -55,10 +55,14 @@ class ServiceClock {
     restart(now);
     answers_until_ = now + kRunsAfterSave;
   }
-  // While it does, a wait for an answer is a wait for their disks, and keys can be used.
+  // While it does, keys may be usable, so their graces run. That takes nothing from a lease.
   void set_hears_replicas(bool hears, Instant now) {
     restart(now);
-    patience_ = hears ? kSlowestSave - kRunsAfterSave : 0ns;
+    hears_replicas_ = hears;
+  }
+  void set_awaits_disks(bool awaits, Instant now) {
+    restart(now);
+    awaits_disks_ = awaits;
   }
   // Call it at every turn.
   void set_service(Service service, Instant now) {
@@ -101,13 +105,16 @@ class ServiceClock {
         std::clamp((since_ - awake_since_ - least_pause_) / 16, 0ns, kLongestRest);
     const Instant end =
         now - since_ > least_pause_ ? since_ + floor<std::chrono::milliseconds>(rest) : now;
-    const Instant until = marks_doubt_ ? answers_until_ + patience_ : runs_until_;
+    const Instant until = marks_doubt_ ? answer_due(awaits_disks_) : runs_until_;
     const bool is_slow = service_ == Service::kStrained && !marks_doubt_;
     return std::max(std::min({now, end, until}) - since_, 0ns) /
            (is_slow ? kSlowdownBeforeVersion4 : 1);
   }
   [[nodiscard]] Duration answering(Instant now) const {
-    return std::max(std::min(now, answers_until_ + patience_) - since_, 0ns);
+    return std::max(std::min(now, answer_due(hears_replicas_ || awaits_disks_)) - since_, 0ns);
+  }
+  [[nodiscard]] Instant answer_due(bool is_patient) const {
+    return answers_until_ + (is_patient ? kSlowestSave - kRunsAfterSave : 0ns);
   }
   void restart(Instant now) {
     reading_ += counted(now);
@@ -121,12 +128,13 @@ class ServiceClock {
   Duration reading_{};    // At `since_`.
   Duration answering_{};  // Likewise: for how long slots have been answered.
   Duration taken_{};
-  Duration patience_{};
   Instant since_;
   Instant awake_since_;
   Instant runs_until_;
   Instant answers_until_;
   Service service_ = Service::kNormal;
+  bool hears_replicas_ = false;
+  bool awaits_disks_ = false;
   bool marks_doubt_ = false;
   bool has_doubt_ = false;  // Since the last batch.
 };

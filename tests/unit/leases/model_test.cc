@@ -54,7 +54,7 @@ class Model {
     const bool renewed = std::holds_alternative<Renewed>(apply(Renew{handle}));
     if (Stake* own = find(handle, kWaiting)) own->active_until = active_until();
     call_waiters();
-    const bool called = find(handle, kCalled) != nullptr;
+    const bool called = find(handle, kCalled) != nullptr || turn_that_passed(handle) != nullptr;
     const bool kept = renewed || called || find(handle, kWaiting) != nullptr;
     return {kept ? "\x01" : "", called ? "\x01" : "", kept ? handle.token.value : 0, 200ms};
   }
@@ -114,6 +114,25 @@ class Model {
     return add(name, secret, terms, kHeld, terms.ttl);
   }
 
+  // The latest turn, if it is a later waiter's and only turns keep the name from this place.
+  Stake* turn_that_passed(Handle handle) {
+    const Stake* own = find(handle, kWaiting);
+    if (own == nullptr || may_enter(own->name, own->terms.limit, handle.token)) return nullptr;
+    Stake* last = nullptr;
+    int holders = 0;
+    int limit = own->terms.limit;
+    for (Stake& other : stakes_) {
+      if (other.name != own->name) continue;
+      if (in_line(other) && other.handle.token < handle.token) return nullptr;
+      if (other.kind == kCalled && (!last || other.active_until >= last->active_until))
+        last = &other;
+      if (other.kind < kHeld) continue;
+      ++holders;
+      limit = std::min<int>(limit, other.terms.limit);
+    }
+    return last && last->handle.token > handle.token && holders < limit ? last : nullptr;
+  }
+
   void call_waiters() {
     for (Stake& stake : stakes_) {
       if (!in_line(stake)) continue;
@@ -171,6 +190,10 @@ class Model {
   }
   Result apply(const Confirm& request) {
     if (Stake* own = find(request.place, kWaiting)) own->active_until = active_until();
+    while (Stake* later = turn_that_passed(request.place)) {
+      later->kind = kWaiting;
+      later->active_until = active_until();
+    }
     call_waiters();
     if (const Stake* own = find(request.place, kWaiting))
       return queued(own->name, own->handle.token);

@@ -213,6 +213,38 @@ TEST_F(Overdue, InDoubtATurnLastsUntilItsWaiterCountsAsSilent) {
   EXPECT_LE(std::ranges::count(service.take_called(), first.token), 30);
 }
 
+TEST_F(Overdue, ALateConfirmWinsUnlessALaterWaiterHasConfirmed) {
+  const Handle lease = ada.hold("printer", {1h});
+  const Handle first = bob.queue("printer");
+  const Handle second = cat.queue("printer");
+  ada.release(lease);
+  service.pass(600ms);
+  ASSERT_THAT(service.take_called(), testing::Contains(second.token));
+  reload();
+  const Granted grant = as<Granted>(bob.write(Confirm{first}));
+  EXPECT_TRUE(is<Queued>(cat.write(Confirm{second})));
+  std::ignore = service.take_called();
+  bob.release({grant.token, first.secret});
+  EXPECT_THAT(service.take_called(), ElementsAre(second.token));
+  EXPECT_TRUE(is<Granted>(cat.write(Confirm{second})));
+}
+
+TEST_F(Overdue, ALateConfirmTakesBackEveryLaterSharersTurnButNoLease) {
+  for (const bool one_has_confirmed : {false, true}) {
+    const Bytes name = one_has_confirmed ? "printer" : "scanner";
+    User dan = user_with({.permits = {{Right::kHold}}});
+    const Handle lease = ada.hold(name, {1h});
+    const Handle first = bob.queue(name);
+    const Handle second = cat.queue(name, {1min, kShared});
+    const Handle third = dan.queue(name, {1min, kShared});
+    ada.release(lease);
+    service.pass(600ms);
+    if (one_has_confirmed) as<Granted>(cat.write(Confirm{second}));
+    EXPECT_EQ(is<Granted>(bob.write(Confirm{first})), !one_has_confirmed);
+    EXPECT_EQ(is<Granted>(dan.write(Confirm{third})), one_has_confirmed);
+  }
+}
+
 TEST_F(Overdue, ItsPrincipalSetsTheRivalsTime) {
   User careful = user_with({.permits = {{Right::kHold}}});
   const Bytes name = as<Principals>(service.send(ListPrincipals{"default"})).principals.at(0).name;

@@ -70,8 +70,9 @@ TEST_F(Waiting, AWaiterIsRemindedAndThenLosesItsTurnButNotItsPlace) {
   service.pass(1ms);
   EXPECT_THAT(service.take_called(), ElementsAre(cats.token));
   const Handle adas = ada.queue("printer");
+  const Handle cats_lease = cat.confirm(cats);
   EXPECT_TRUE(is<Queued>(bob.write(Confirm{bobs})));
-  cat.release(cat.confirm(cats));
+  cat.release(cats_lease);
   EXPECT_TRUE(is<Queued>(ada.write(Confirm{adas})));
   bob.confirm(bobs);
 }

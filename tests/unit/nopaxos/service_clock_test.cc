@@ -62,12 +62,18 @@ TEST_F(LeaseTime, FromVersion4RunsAtFullSpeedInDoubtAndSaysSo) {
   EXPECT_EQ(serve_for(1s), 0s);
 }
 
-TEST_F(LeaseTime, FromVersion4WaitsTwoSecondsInDoubtForTheDisksOfReplicasThatItHears) {
+TEST_F(LeaseTime, FromVersion4WaitsTwoSecondsInDoubtForSlowDisks) {
   clock.begin_to_mark_doubt(now);
-  clock.set_hears_replicas(true, now);
+  clock.set_awaits_disks(true, now);
   EXPECT_FALSE(clock.take_doubt(now += ServiceClock::kRunsAfterSave));
   EXPECT_TRUE(clock.take_doubt(now += 1min));
   EXPECT_EQ(clock.read(now), 2s);
+}
+
+TEST_F(LeaseTime, DoesNotWaitForReplicasThatItOnlyHears) {
+  clock.begin_to_mark_doubt(now);
+  clock.set_hears_replicas(true, now);
+  EXPECT_EQ(clock.read(now + 1min), ServiceClock::kRunsAfterSave);
 }
 
 TEST_F(LeaseTime, WithholdsAllTheTimeOfServiceThatItDidNotCount) {

@@ -92,6 +92,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [a-million-on-separate-machines](a-million-on-separate-machines.md): the second target on virtual machines in three zones, with a lost zone, a power cut and an upgrade.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size beside its limit, thread by thread, and with a lost zone.
 - [lanes](lanes.md): execution on several cores, with results that depend on the log alone.
+- [a-cheaper-router](a-cheaper-router.md): a fifth off the router, and why fetching for many slots at once gains nothing.
 - [cheaper-requests](cheaper-requests.md): what a fleet's mix costs the execution thread; refusals on the short path, and seats that are fetched for a whole batch.
 - [cluster-version-4](cluster-version-4.md): what version 4 changes: compact batches, results by place, and the MTU.
 

@@ -101,7 +101,7 @@ The router at 1.13 million a second, by profile:
 | parsing and decoding | 8% |
 | waking threads, and waiting for them | 10% |
 
-It misses the cache about seven times a request, which is 70 to 175 ns at [the cost of a prefetch](execution-cost.md#what-a-prefetch-costs), and it takes about 800 ns in a cluster. More lanes cannot help it. In the order that we would try them:
+It misses the cache about seven times a request, which is 70 to 175 ns at [the cost of a prefetch](execution-cost.md#what-a-prefetch-costs), and it takes about 800 ns in a cluster. More lanes cannot help it. [A later attempt](a-cheaper-router.md) gained a fifth by other means, and says why the first two of these ideas fail:
 
 1. Keep-alives are a third of the requests, and each reads five places in the router. A [derived deadline](keep-alives.md) would remove the seats and their reports.
 2. Decode and prefetch one slot ahead. The router now stalls on the clients' index, since it has nothing to do between two links.

@@ -76,6 +76,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [staged-replica](staged-replica.md): execution as a stage of its own, on a thread only when the loop falls behind.
 - [large-states](large-states.md): snapshots, the journal, catch-up and a replica's memory at ten million leases.
 - [client-retries](client-retries.md): when to send a call again, which sets p99 under loss.
+- [an-idle-clients-dead-frontend](an-idle-clients-dead-frontend.md): the second copy goes to the next frontend, and the client stays.
 - [busy-connections](busy-connections.md): asking for a lost datagram, lanes, and a pace for copies.
 - [one-client](one-client.md): where a lone request's millisecond goes.
 - [hot-locks](hot-locks.md): ten thousand waiters, and what their polls cost.

@@ -45,6 +45,7 @@ type dispatcher struct {
 	crowded            bool               // The latest advice said that the frontend has no spare capacity.
 	silentUntil        Instant            // A frontend has given our handshake an appointment.
 	isNewcomer         bool               // It has never been welcomed.
+	hedge              hedge
 	urgentCalls        int
 	checkInAt          Instant // Rule 7.
 	checkIns           int     // Unanswered ones, in this lap.
@@ -78,6 +79,15 @@ const (
 	laneUrgent callLane = 1 << iota
 	lanePasses
 	callLanes
+)
+
+// A hedge is what became of the last copy that went to the next frontend (rule 4).
+type hedge uint8
+
+const (
+	hedgeNone hedge = iota
+	hedgeSent
+	hedgeAnsweredThere
 )
 
 // A refusal is a frontend's reason for not taking a call, or for holding it back.
@@ -225,11 +235,19 @@ func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) 
 
 // Rule 2. A replayed datagram has an old echo, so it cannot keep us at a dead frontend.
 func (d *dispatcher) onAdvice(echo Instant, wait time.Duration, from netip.AddrPort, now Instant) (counts bool) {
+	if from == d.frontends.current() { // A frontend that only paused answers after the next one, with an older echo.
+		d.hedge = hedgeNone
+	}
 	if echo <= d.latestEcho {
 		return false
 	}
 	d.latestEcho, d.wait, d.heard, d.crowded = least(echo, now), wait, true, false
 	d.roundTrips = [2]time.Duration{least(now.Sub(d.latestEcho), longestRoundTrip), d.roundTrips[0]}
+	if d.hedge != hedgeNone && from.IsValid() && from == d.frontends.nextInRoute() {
+		d.hedge = hedgeAnsweredThere
+	} else {
+		d.hedge = hedgeNone
+	}
 	if d.searchingSince != never {
 		// A slow frontend's reply may come after the search has moved on, perhaps to a dead frontend.
 		d.frontends.stayWith(from)

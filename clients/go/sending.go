@@ -86,7 +86,7 @@ func (c *connection) sendDatagram(to netip.AddrPort, messages []byte) {
 	}
 	if c.channel.Ready() {
 		c.channel.MarkNext(c.dispatcher.urgentCalls > 0)
-		if c.dispatcher.searchingSince != never {
+		if c.dispatcher.searchingSince != never || to != c.dispatcher.frontends.current() {
 			c.channel.DoubtFrontend()
 		}
 		for _, datagram := range c.channel.Seal(messages) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -45,6 +46,11 @@ class FrontendList {
   [[nodiscard]] bool empty() const { return order_.empty(); }
   [[nodiscard]] bool has_route() const { return !route_.frontends.empty(); }
   [[nodiscard]] const nopaxos::Endpoint& current() const { return current_; }
+  // The frontend after the present one, if both are in the Route. Otherwise null.
+  [[nodiscard]] const nopaxos::Endpoint* next_in_route() const {
+    const std::size_t next = position_ + 1;
+    return next < std::min(route_.frontends.size(), order_.size()) ? &order_[next] : nullptr;
+  }
   [[nodiscard]] const std::vector<nopaxos::Endpoint>& all() const { return order_; }
   [[nodiscard]] nopaxos::RouteDigest learned_digest() const { return route_.digest; }
   [[nodiscard]] nopaxos::RouteDigest route_digest(Instant now) const {

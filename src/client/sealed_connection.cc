@@ -44,7 +44,9 @@ void SealedConnection::send(const nopaxos::Endpoint& to, ByteView messages) {
   if (channel_.ready()) {
     datagram.clear();
     channel_.mark_next(connection_.has_urgent_calls());
-    if (connection_.is_searching()) channel_.doubt_frontend();
+    if (connection_.is_searching() || to != connection_.frontends().current()) {
+      channel_.doubt_frontend();
+    }
     for (const ByteView sealed : channel_.seal(messages, datagram)) link_.send(to, sealed);
   }
 }

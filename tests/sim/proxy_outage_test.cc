@@ -304,18 +304,19 @@ TEST(ProxyOutage, AWaiterWhoseProxyDiesJustBeforeItsTurnHoldsInTime) {
 }
 
 // Whether a waiter holds within 100 ms of a dead holder's deadline, if `fault` hits the link from
-// the waiter's proxy to the sequencers 100 ms before it. The other proxies are sound.
-bool waiter_holds_in_time(const std::function<void(Cluster&, const Filter& link)>& fault) {
+// the waiter's proxy to the sequencers `lead` before it. The other proxies are sound.
+bool waiter_holds_in_time(const std::function<void(Cluster&, const Filter& link)>& fault,
+                          Duration lead = 100ms) {
   Cluster cluster({.proxies = 3});
   cluster.run_for(1s);
   ClientHost& bob = cluster.add_client();
   cluster.await(bob.read(leases::Get{"orphan"}));
   EXPECT_TRUE(cluster.await(cluster.add_client().acquire("orphan", {.ttl = 3s}))->granted());
   const CallPtr bobs = bob.acquire("orphan", {.wait = 1h});
-  cluster.run_for(3s - 100ms);
+  cluster.run_for(3s - lead);
   EXPECT_EQ(bob.frontend().kind, Address::Kind::kProxy);
   fault(cluster, from(cluster.proxies()[bob.frontend().index]) && !with_clients());
-  cluster.run_for(200ms);
+  cluster.run_for(lead + 100ms);
   const bool in_time = bobs->granted();
   EXPECT_TRUE(cluster.await(bobs)->granted());
   return in_time;
@@ -333,8 +334,13 @@ TEST(ProxyOutage, AWaiterWhoseProxySlowsJustBeforeItsTurnHoldsInTime) {
 
 TEST(ProxyOutage, AWaiterWhoseProxyIsCutOffJustBeforeItsTurnHoldsInTime) {
   ASSERT_TRUE(waiter_holds_in_time([](Cluster&, const Filter&) {}));
-  KNOWN_ISSUE(
-      waiter_holds_in_time([](Cluster& cluster, const Filter& link) { cluster.trap(link); }));
+  const auto cut_off = [](Cluster& cluster, const Filter& link) { cluster.trap(link); };
+  ASSERT_TRUE(waiter_holds_in_time(cut_off)) << "its poll's second copy goes to another proxy";
+  bool in_time = true;
+  for (Duration lead = 20ms; in_time && lead < 300ms; lead += 20ms) {
+    in_time = waiter_holds_in_time(cut_off, lead);
+  }
+  KNOWN_ISSUE(in_time);
 }
 
 // So it is when a zone is lost.

@@ -104,11 +104,13 @@ class Resending : public testing::Test {
 
   explicit Resending(Costs costs = {}, const nopaxos::Settings& settings = {.group = {5}},
                      std::uint64_t seed = 0,
-                     nopaxos::ClusterVersion version = nopaxos::kLatestVersion)
+                     nopaxos::ClusterVersion version = nopaxos::kLatestVersion,
+                     std::uint8_t proxies = 0)
       : cluster({.seed = seed,
                  .settings = settings,
                  .layout = {.segment_bytes = 4 << 20, .spare_segments = 1, .usual_segments = 0},
                  .sequencers = 1,
+                 .proxies = proxies,
                  .costs = costs,
                  .weather = {.delay = 500us, .jitter = 20us, .loss = 0.01},
                  .sync_time = 1500us,
@@ -169,6 +171,24 @@ TEST_F(Resending, ALoneClientMeetsTheTargetWithFewDatagrams) {
   figures.print("a socket for each client");
   EXPECT_LT(figures.latency(0.99), 10ms);
   EXPECT_LT(figures.for_each_call(figures.datagrams), 1.1);
+}
+
+// Each client calls once a second, so most learn of the death only at their next call.
+struct IdleClients : Resending {
+  IdleClients() : Resending({}, {.group = {5}}, 0, nopaxos::kLatestVersion, /*proxies=*/4) {}
+};
+
+TEST_F(IdleClients, LoseOneTimeoutToADeadProxy) {
+  connect(2000, 1, 2000, 2s);
+  offer_for(2s);
+  cluster.proxies()[0].crash();
+  offer_for(300ms);
+  finish();
+  figures = {};
+  offer_for(1s);
+  finish();
+  figures.print("from 0.3 to 1.3 s after a proxy's death");
+  EXPECT_LT(figures.latency(0.99), 20ms);
 }
 
 // A stall gets calls deferred. One whose answer is then lost must not sit out its deferral.

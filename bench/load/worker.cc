@@ -14,6 +14,7 @@ enum Purpose : std::uint8_t { kArrivals = 2, kVictims };  // Surroundings has th
 
 constexpr Duration kDrainPatience = 10s;
 constexpr int kArrivalsInARow = 32;  // Then even a late worker reads its sockets.
+constexpr int kReturnsInARow = 4;
 constexpr Duration kWakeSpacing = 20us;
 
 Duration cpu_time() {
@@ -87,7 +88,7 @@ void Worker::plan_changes() {
       if ((socket + shift) % sockets < struck) victims.push_back(household);
       socket += share_.among;
     }
-    changes_.push_back({fault.at, victims, fault.action});
+    changes_.push_back({fault.at, victims, fault.action, false, &fault});
     if (fault.length) changes_.push_back({fault.at + *fault.length, victims, fault.action, true});
   }
   std::ranges::stable_sort(changes_, {}, &Change::at);
@@ -158,7 +159,7 @@ void Worker::offer_until(Duration end) {
     const Duration next = std::min({next_arrival(troupe), change, end});
     if (const Instant now = net::now();
         start_ + next > crowd_.horizon(now) || ++in_a_row > kArrivalsInARow) {
-      crowd_.turn(start_ + next);
+      crowd_.turn(tend_returns() ? now : start_ + next);
       in_a_row = 0;
     } else if (next == end) {
       return;
@@ -201,10 +202,31 @@ const Member& Worker::next_member(Troupe& troupe) {
 
 void Worker::arrive(Troupe& troupe, Instant now) {
   const Instant due = start_ + troupe.arrivals.next();
-  const auto [household, actor, row] = next_member(troupe);
-  const Verb verb = troupe.draws->verb(troupe.random);
+  offer(troupe, next_member(troupe), due, now);
   troupe.arrivals.advance(troupe.random);
+}
 
+// A real client opens its socket and makes its keys on a machine of its own, so a worker does that
+// while the members are down. It does a few at a time, and says whether it may have more to do.
+bool Worker::tend_returns() {
+  for (int i = 0; i < kReturnsInARow; ++i) {
+    if (!returns_.empty() && !returns_.front().member.household->silent()) {
+      const auto& [troupe, member, due] = returns_.front();
+      offer(*troupe, member, due, net::now());
+      returns_.pop_front();
+      started_ -= started_ > 0 ? 1 : 0;
+    } else if (started_ < returns_.size()) {
+      crowd_.revive(*returns_[started_++].member.household);
+    } else {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Worker::offer(Troupe& troupe, const Member& member, Instant due, Instant now) {
+  const auto [household, actor, row] = member;
+  const Verb verb = troupe.draws->verb(troupe.random);
   if (household->silent()) return;
   crowd_.revive(*household);
   if (row != nullptr && rows_carry(verb)) {
@@ -225,9 +247,20 @@ void Worker::apply(const Change& change) {
       crowd_.silence(*household, change.action == Action::kKill, now);
     }
   }
+  if (change.undo || change.action != Action::kKill || !change.fault->length) return;
+  const std::size_t population = change.fault->target.population;
+  if (!workload_.populations[population].calls_on_return) return;
+  for (const Member& member : troupes_[population].members) {
+    if (!std::ranges::binary_search(change.households, member.household->index, {},
+                                    &Household::index)) {
+      continue;
+    }
+    returns_.push_back({&troupes_[population], member, when + *change.fault->length});
+  }
 }
 
 void Worker::drain() {
+  while (tend_returns()) continue;
   const Instant deadline = std::max(start_ + workload_.length, net::now()) + kDrainPatience;
   crowd_.turn(net::now());
   for (Household& household : crowd_.households()) {

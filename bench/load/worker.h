@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -38,6 +39,13 @@ class Worker {
     std::vector<Household*> households;
     Action action = Action::kKill;
     bool undo = false;
+    const Fault* fault = nullptr;
+  };
+  // The call that a member makes as it starts again.
+  struct Return {
+    Troupe* troupe = nullptr;
+    Member member;
+    Instant due;
   };
 
   void add_troupe(std::size_t population, const Draws& draws, Share sockets);
@@ -46,6 +54,8 @@ class Worker {
   void offer_until(Duration end);
   static const Member& next_member(Troupe& troupe);
   void arrive(Troupe& troupe, Instant now);
+  void offer(Troupe& troupe, const Member& member, Instant due, Instant now);
+  [[nodiscard]] bool tend_returns();
   void apply(const Change& change);
   void drain();
 
@@ -55,6 +65,8 @@ class Worker {
   Crowd crowd_;
   std::vector<Troupe> troupes_;
   std::vector<Change> changes_;  // The latest first.
+  std::deque<Return> returns_;   // Those that have yet to be offered.
+  std::size_t started_ = 0;      // So many of the first have their new sockets and keys.
   Preloader preloader_;
   Instant start_;
 };

@@ -54,7 +54,7 @@ double Workload::peak_rate(const Population& population) const {
 }
 
 double Workload::expected_arrivals(const Population& population) const {
-  double total = 0;
+  double total = population.calls_on_return ? population.count : 0;
   for (Duration from = -warmup, to{}; from < length; from = to) {
     to = std::min(population.next_rate_change(from), length);
     total += population.rate_at(from) * in_seconds(to - from);

@@ -65,6 +65,7 @@ struct Population {
   Range<std::uint32_t> gang;
   double shared_percent = 0;
   bool auto_renew = false;
+  bool calls_on_return = false;  // After a kill, all members make a call at the same instant.
   std::uint32_t clients_per_socket = 1;
   net::Zone zone = 0;
   std::vector<Burst> bursts;

@@ -94,28 +94,29 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, ByteView host, I
   if (!cookies_.is_fresh(hello, source, now)) return Dropped{Drop::kReplayed};
   RateLimit& welcomes = welcomes_of(host);
   const bool is_modest = RateLimit(welcomes).admit(kModestHost, now);
-  const Instant as_of = is_modest ? now : now - kKeptForModestHosts;
+  const Duration turn = Duration(1s) / welcome_rate_.per_second;
+  const Instant as_of = is_modest ? now : now - kKeptForModestHosts * turn;
   if (is_too_crowded_for(credential, as_of)) {
     return Dropped{Drop::kTooManyHellos, challenge(hello, principal, appoint(hello, now))};
   }
   // A hello that one limit refuses is charged to neither, since its cookie can be presented again.
   // An assured one overdraws the Gate's limit, so those that crowd the Gate pay for it.
   if (hello_quota_ && !hello_quota_(credential, as_of)) return Dropped{Drop::kTooManyHellos};
-  hello_limit_.charge(kHellos.per_second, as_of, 1);
+  hello_limit_.charge(welcome_rate_.per_second, as_of, 1);
   if (is_modest) welcomes.charge(kModestHost.per_second, now, 1);
   cookies_.spend(hello);
 
   const auto client = std::bit_cast<PublicKey>(hello.client);
-  const auto agreed = identities_.at(cluster->epoch).agree(client);
-  if (!agreed) return Dropped{Drop::kMalformed};
   // Anyone may name another's public key, but only its owner can read the welcome.
   const nopaxos::ConnectionId id = connection_of(client, writes);
   const nopaxos::Caller caller{id, credential};
   const Grant grant{id, connection_key(connection_root(*cluster, caller).value(), caller, source)};
+  ++nonce_.counter;
+  const ToClientHeader header{prefix_for(hello.prefix.id, Kind::kWelcome, hello.prefix.id), nonce_};
+  Welcome welcome{identities_.at(cluster->epoch), client, principal, header, grant};
+  if (host_seals_welcomes_ && !own_welcomes_.admit(kFewWelcomes, now)) return welcome;
   hello_reply_.clear();
-  seal_with(welcome_key(principal, *agreed, client),
-            prefix_for(hello.prefix.id, Kind::kWelcome, hello.prefix.id), bytes_of(grant),
-            hello_reply_);
+  if (!welcome.seal(hello_reply_)) return Dropped{Drop::kMalformed};
   return HelloReply{hello_reply_};
 }
 
@@ -141,7 +142,7 @@ ByteView Gate::challenge(const Hello& hello, const Key& principal, const Cookie&
 }
 
 bool Gate::is_too_crowded_for(nopaxos::Credential credential, Instant now) {
-  return !RateLimit(hello_limit_).admit(kHellos, now) &&
+  return !RateLimit(hello_limit_).admit(welcome_rate_, now) &&
          !(assured_hellos_ && assured_hellos_(credential, now));
 }
 
@@ -152,7 +153,7 @@ Cookie Gate::appoint(const Hello& hello, Instant now) {
   last = std::max(last, now);
   const auto wait = std::chrono::ceil<std::chrono::milliseconds>(last - now).count();
   if (wait < Appointment::kMostMillis) {
-    last += Duration(1s) / kHellos.per_second;
+    last += Duration(1s) / welcome_rate_.per_second;
     cookies_.spend(hello);
   }
   const auto millis = std::min<std::int64_t>(wait, Appointment::kMostMillis);

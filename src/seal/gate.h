@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -20,6 +21,7 @@
 #include "seal/pieces.h"
 #include "seal/rejector.h"
 #include "seal/watchword.h"
+#include "seal/welcome.h"
 
 namespace tidelock::seal {
 
@@ -61,10 +63,14 @@ class Gate {
   // this far.
   using HelloQuota = std::function<bool(nopaxos::Credential, Instant now)>;
 
-  using Opened = std::variant<FromClient, Incomplete, HelloReply, Dropped>;
+  using Opened = std::variant<FromClient, Incomplete, HelloReply, Welcome, Dropped>;
+
+  // Welcomes a second, until set_welcome_rate(). They take about half of the Gate's own thread.
+  static constexpr std::uint32_t kFirstWelcomeRate = 10'000;
+  static constexpr std::uint32_t kLeastWelcomeRate = 6'000;
 
   // A hello passes even while the Gate is over its own limit, if `assured` admits it. That must
-  // admit fewer than kHellos in all.
+  // admit fewer than kLeastWelcomeRate in all.
   explicit Gate(RoleKeys keyring, HelloQuota quota = {}, HelloQuota assured = {});
   Gate(Gate&&) = default;  // A copy would repeat nonces.
 
@@ -78,6 +84,13 @@ class Gate {
   // wire::kMaxMessage.
   std::optional<ForClient> seal(nopaxos::ConnectionId to, ByteView messages, Bytes& out);
 
+  // The host can seal this many welcomes a second on another thread. From now on open() returns
+  // each as a Welcome, unless they are so few that the Gate can spare them the detour.
+  void set_welcome_rate(std::uint32_t per_second) {
+    welcome_rate_.per_second = std::max(per_second, kLeastWelcomeRate);
+    host_seals_welcomes_ = true;
+  }
+
   void rekey(RoleKeys keyring);
   // Earlier keys count as retired, though the keyring may have them.
   void set_oldest_key(Epoch epoch) { oldest_key_ = epoch; }
@@ -90,13 +103,11 @@ class Gate {
 
  private:
   static constexpr std::size_t kWaitingPieces = 1024;
-  // A welcome costs as much as fifty requests, so welcomes may take only about half of a thread's
-  // time.
-  static constexpr Rate kHellos{.per_second = 10'000, .burst = 2'000};
-  // A host that has had more welcomes than this finds every limit as it was
-  // kKeptForModestHosts ago. The turns that have accrued since are kept for the other hosts.
+  static constexpr Rate kFewWelcomes{.per_second = 200, .burst = 16};
+  // A host that has had more welcomes than this finds every limit as it was kKeptForModestHosts
+  // turns ago. The turns that have accrued since are kept for the other hosts.
   static constexpr Rate kModestHost{.per_second = 1, .burst = 8};
-  static constexpr Duration kKeptForModestHosts = 100ms;
+  static constexpr int kKeptForModestHosts = 1000;  // Half of a burst.
 
   [[nodiscard]] const KeyShare* key_in_force(Epoch epoch) const {
     return epoch < oldest_key_ ? nullptr : keyring_.find(epoch);
@@ -126,7 +137,10 @@ class Gate {
   Nonce nonce_;
   HelloQuota hello_quota_;
   HelloQuota assured_hellos_;
+  Rate welcome_rate_{.per_second = kFirstWelcomeRate, .burst = 2'000};
   RateLimit hello_limit_;
+  RateLimit own_welcomes_;
+  bool host_seals_welcomes_ = false;
   std::array<Instant, 61> last_appointments_{};  // By key, so that one cannot book all the others'.
   std::vector<RateLimit> welcomes_{1024};        // By a hash of the host.
   std::uint64_t welcomes_salt_ = random_word();

@@ -9,6 +9,7 @@
 #include "seal/gate.h"
 #include "seal/key_follower.h"
 #include "server/frontend/farewell.h"
+#include "server/frontend/greeter.h"
 #include "server/frontend/send_policy.h"
 #include "server/frontend/zone_resolver.h"
 #include "server/intake.h"
@@ -81,6 +82,7 @@ class ClientPort final : frontend::Outlet {
   seal::WordHash secret_hash_;
   frontend::Frontend frontend_;
   seal::Gate gate_;
+  Greeter greeter_;
   Farewell farewell_;
 
   Instant now_;

@@ -115,6 +115,8 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [both-families](both-families.md): a client probes the other family of a name, and asks DNS seldom while the cluster routes it.
 - [overload](overload.md): what fed on itself when the load was too much, and what stopped it.
 - [overload-ends-by-itself](overload-ends-by-itself.md): windows for shared connections, shedding at the socket, stale requests, and appointments for hellos.
+- [a-fleets-restart](a-fleets-restart.md): welcomes on a thread of their own, and a workload with real handshakes.
+- [what-a-client-sends-first](what-a-client-sends-first.md): upkeep passes a backlog; the paces and orders that were tried for the rest.
 - [backlogs](backlogs.md): a backlog stays in its client during an outage, and leaves in steps; what is left of the herd, the burst and the zone.
 - [backpressure](backpressure.md): why the sequencer, and not the replica, slows down for a full journal.
 - [crashing-requests](crashing-requests.md): the first way past a request that crashes every replica.

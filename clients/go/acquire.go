@@ -3,7 +3,6 @@ package tidelock
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 )
 
@@ -197,9 +196,7 @@ func (w *waiter) ask(ctx context.Context, t *task) ([]*Lease, *placeInLine, erro
 func isSilence(err error) bool { return errors.Is(err, ErrNotExecuted) || errors.Is(err, ErrUnknown) }
 
 // isQuarantine is true of the refusal that a new or restored cluster gives until it begins to grant.
-func isQuarantine(err error) bool {
-	return errors.Is(err, ErrFull) && strings.HasPrefix(err.(*Error).Message, "the cluster is new")
-}
+func isQuarantine(err error) bool { return refusedFor(err, causeQuarantine) }
 
 func waitIsOver(ctx context.Context) error {
 	return &Error{Code: ErrBusy, Message: "the wait was over before the name could be had", cause: ctx.Err()}

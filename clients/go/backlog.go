@@ -28,8 +28,7 @@ func (w *window) noteCapacity(took time.Duration, crowded bool, now Instant, ret
 			w.stepAt = now.Add(time.Duration(uint64(randomOpaque()) % uint64(stepInterval)))
 		}
 		for _, t := range tasksIn(func(t *task) bool { return t.expiresAt < now.Add(retryFor-freshFor) }, &w.ordinary) {
-			// A later request must not overtake the end of a lease, and a ticket cannot wait.
-			if _, givesUp := t.givesUp(); !givesUp && !presentsTicket(t.op) {
+			if !t.releases() { // A later request must not overtake the end of a lease.
 				t.moveTo(&w.stale)
 			}
 		}

@@ -13,7 +13,7 @@ func TestALongBacklogWaitsForSpareCapacity(t *testing.T) {
 		waiting.expiresAt = now.Add(retryFor - age)
 		w.enter(waiting)
 	}
-	lengths := func() [2]int { return [2]int{w.ordinary.Len(), w.stale.Len()} }
+	lengths := func() [2]int { return [2]int{w.waiting(), w.stale.Len()} }
 	for i := 0; i < 10; i++ {
 		enter(newRead(get{}), time.Duration(20-i)*100*time.Millisecond)
 	}

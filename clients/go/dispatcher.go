@@ -72,13 +72,14 @@ type pendingCall struct {
 }
 
 // A frontend answers the calls of one lane in order. Urgent calls pass ordinary ones. Keep-alives
-// may pass other urgent calls, and ordinary reads may pass writes.
+// may pass other urgent calls, and ordinary reads and upkeep may pass other writes.
 type callLane uint8
 
 const (
 	laneUrgent callLane = 1 << iota
 	lanePasses
-	callLanes
+	laneUpkeep
+	callLanes = laneUpkeep + 1
 )
 
 // A hedge is what became of the last copy that went to the next frontend (rule 4).
@@ -99,7 +100,7 @@ type refusal struct {
 func newDispatcher(frontends frontendList, send func(netip.AddrPort, []byte), onNotice func(notice)) *dispatcher {
 	none := repeats{periodBegan: longAgo, echoThen: never}
 	return &dispatcher{send: send, onNotice: onNotice, frontends: frontends, origin: never,
-		latestEcho: longAgo, silentUntil: longAgo, repeats: [callLanes]repeats{none, none, none, none},
+		latestEcho: longAgo, silentUntil: longAgo, repeats: [callLanes]repeats{none, none, none, none, none},
 		wait: 10 * time.Millisecond, roundTrips: [2]time.Duration{5 * time.Millisecond, 5 * time.Millisecond}}
 }
 
@@ -122,6 +123,13 @@ func (d *dispatcher) call(body []byte, urgent bool, onAnswer func(result)) uint6
 	}
 	d.calls = append(d.calls, c)
 	return d.lastCall
+}
+
+// callForUpkeep is call for an ordinary write that passes a backlog.
+func (d *dispatcher) callForUpkeep(body []byte, onAnswer func(result)) uint64 {
+	id := d.call(body, false, onAnswer)
+	d.find(id).lane = laneUpkeep
+	return id
 }
 
 // remove returns nil if the call has ended. Otherwise a copy of the call may still arrive.

@@ -132,11 +132,11 @@ func TestAnAdoptersPollLeadsABacklog(t *testing.T) {
 		w.enter(newRead(get{}))
 	}
 	poll := newWrite(adopt{Handle{1, 2}, 2})
-	equal(t, w.enter(newWrite(adopt{Handle{1, 2}, 3})), false)
+	equal(t, w.enter(newWrite(acquire{})), false)
 	equal(t, w.enter(poll), true)
 	w.noteCapacity(time.Minute, true, Now(), time.Second)
 	equal(t, w.stale.Len(), maxQueued)
-	equal(t, w.ordinary.Front().Value.(*task), poll)
+	equal(t, w.firstOrdinary(), poll)
 }
 
 func TestACancelledAdoptionsLastPollFallsDueBeforeItTimesOut(t *testing.T) {

@@ -57,6 +57,7 @@ type Error struct {
 	Message string    // For a person.
 	Busy    *NameInfo // Who is in the way, for an ErrBusy that did not wait.
 	cause   error
+	refusal refusalCause
 }
 
 func (e *Error) Error() string        { return "tidelock: " + e.Message }
@@ -91,7 +92,7 @@ func errorOf(r result) error {
 			"nothing was done: a record is not as the write expects (guard %d); read it again", r.Guard)}
 	case failed:
 		if code, final := finalCodes[r.Reason]; final {
-			return &Error{Code: code, Message: r.Message}
+			return &Error{Code: code, Message: r.Message, refusal: r.cause()}
 		}
 		return &Error{Code: ErrUnknown, Message: r.Message}
 	}

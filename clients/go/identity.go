@@ -177,7 +177,7 @@ func shouldYieldNumber(refused *task) bool {
 func (s *session) requeue(t *task) {
 	s.withdraw(t, stageWaiting)
 	t.who, t.urgent = nil, false
-	t.moveTo(&s.window.ordinary)
+	s.window.addOrdinary(t)
 	next := t.list.Front()
 	for next != t.element && next.Value.(*task).yieldsNumber {
 		next = next.Next()

@@ -2,8 +2,6 @@ package tidelock
 
 import (
 	"context"
-	"errors"
-	"strings"
 	"time"
 )
 
@@ -18,7 +16,7 @@ type keyPatience struct{ endsAt time.Time }
 
 // bears takes each of the call's outcomes. It is true of a denial after which the call should ask again.
 func (p *keyPatience) bears(ctx context.Context, err error) bool {
-	if !errors.Is(err, ErrDenied) || !strings.Contains(err.(*Error).Message, "this key was revoked") {
+	if !refusedFor(err, causeKeyRevoked) {
 		if !isSilence(err) {
 			p.endsAt = time.Time{}
 		}

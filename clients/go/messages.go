@@ -244,15 +244,6 @@ const (
 	failedCondition
 )
 
-const needsFinalize = "this request is not supported until the cluster's servers are upgraded and an operator runs " +
-	"`tidelock upgrade finalize`"
-
-// A server of an earlier release takes a new request for a malformed one.
-func isTooNew(r result) bool {
-	f, ok := r.(failed)
-	return ok && f.Reason == failedInvalid && (f.Message == needsFinalize || f.Message == "the request is malformed")
-}
-
 func failedAs(r result, reason uint8) bool {
 	f, ok := r.(failed)
 	return ok && f.Reason == reason

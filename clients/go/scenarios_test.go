@@ -63,7 +63,12 @@ func (p *player) play(words []string) {
 			if args["write"] != "" {
 				body = encodeWrite(0, 0, 0, resolveBody)
 			}
-			id = p.dispatcher.call(body, args["urgent"] != "", func(result) { p.output("answered call=%d", id) })
+			onAnswer := func(result) { p.output("answered call=%d", id) }
+			if args["upkeep"] != "" {
+				id = p.dispatcher.callForUpkeep(body, onAnswer)
+			} else {
+				id = p.dispatcher.call(body, args["urgent"] != "", onAnswer)
+			}
 		}
 	case "cancel":
 		p.dispatcher.remove(args.number("call"))

@@ -104,7 +104,7 @@ func (s *session) awaitReply(ctx context.Context, t *task) (result, Instant, err
 }
 
 func (s *session) submit(t *task) {
-	t.session, t.timer.owner, t.expiresAt = s, t, s.now.Add(s.config.RetryFor)
+	t.session, t.timer.owner, t.askedAt, t.expiresAt = s, t, s.now, s.now.Add(s.config.RetryFor)
 	if t.releases() {
 		t.expiresAt = t.expiresAt.Add(s.config.ResolveFor)
 	}
@@ -191,13 +191,14 @@ func (s *session) letOut() {
 	if w.urgent.Len() > 0 {
 		s.promoteBatch()
 	} else if s.inStage[stageRefused] == 0 { // A later result would take their room.
-		if w.inBatch == 0 {
+		if w.out[leftInBatch] == 0 {
 			if s.now >= w.flowsUntil && w.taken <= maxBatch { // A stream's writes may still be out, as urgent ones.
 				w.widening = 0
 			}
 			w.letOutBatch(s.isOverRate(), s.start)
 		}
 		w.letOutStream(s.now, s.start)
+		w.letOutBesideBatch(s.start)
 	}
 }
 
@@ -205,12 +206,12 @@ func (s *session) letOut() {
 func (s *session) notePace(answered *task) {
 	w, refused := &s.window, s.dispatcher.lastRefusal
 	switch {
-	case answered.urgent || w.taken+w.ordinary.Len() < leastInAStream:
+	case answered.urgent || w.taken+w.waiting() < leastInAStream:
 	case s.now < w.pausedUntil || refused != nil && s.now.Sub(refused.at) < streamsPause:
 		w.flowsUntil = longAgo
 	default:
 		w.flowsUntil = answered.leftAt.Add(prompt + s.dispatcher.margin())
-		if s.now < w.flowsUntil && w.ordinary.Len() > 0 && w.taken+w.ordinary.Len() > maxBatch+w.widening {
+		if s.now < w.flowsUntil && w.waiting() > 0 && w.taken+w.waiting() > maxBatch+w.widening {
 			w.widening = least(w.widening+1, mostWidening)
 		}
 	}
@@ -245,7 +246,7 @@ func (s *session) send(t *task) {
 	}
 	s.setStage(t, stageSent)
 	s.cancel(&t.call)
-	t.call = s.dispatcher.call(body, t.urgent, func(r result) {
+	onAnswer := func(r result) {
 		switch t.call = 0; {
 		case r == nil:
 			s.end(t, t.silent())
@@ -270,7 +271,12 @@ func (s *session) send(t *task) {
 				s.finishWrite(t, r)
 			}
 		}
-	})
+	}
+	if t.isUpkeep() && !t.urgent && !t.resolving && !t.yieldsNumber {
+		t.call = s.dispatcher.callForUpkeep(body, onAnswer)
+	} else {
+		t.call = s.dispatcher.call(body, t.urgent, onAnswer)
+	}
 }
 
 // promote makes a task urgent, wherever it is.

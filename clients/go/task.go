@@ -25,6 +25,7 @@ type task struct {
 	session   *session
 	timer     timer
 	stage     stage
+	askedAt   Instant
 	expiresAt Instant // The end of its patience in this stage.
 	call      uint64  // Zero unless one is out.
 
@@ -33,7 +34,7 @@ type task struct {
 	element *linked.Element
 	rank    ranking
 	leftAt  Instant
-	inBatch bool // It is out, and left as an ordinary task.
+	left    departure
 
 	// A numbered write belongs to its identity for good: under another it could be executed twice.
 	who          *identity
@@ -52,6 +53,16 @@ type task struct {
 	followers []*task
 	rested    bool // A release has had to begin again.
 }
+
+// A departure is how a task that is out has left the window.
+type departure uint8
+
+const (
+	leftAlone departure = iota // It was urgent, or is not out.
+	leftInBatch
+	leftBesideBatch
+	departures
+)
 
 type stage uint8
 
@@ -82,7 +93,29 @@ func newWrite(op operation) *task {
 	return &task{op: op, body: encode(op), work: workOf(op), urgentAt: never, safeUntil: never}
 }
 
-// presentsTicket is true of an adopter's poll, without which the ticket would lapse behind a backlog.
+// isUpkeep says whether something that the caller already has lapses if this task waits: a lease that is being
+// passed on, a place in line, or a commit's staged parts. A renewal is not among these, since it turns urgent.
+func (t *task) isUpkeep() bool {
+	switch op := t.op.(type) {
+	case confirm, adopt, handOff, transfer, redeem:
+		return true
+	case gangStep:
+		return op.Action == gangConfirm{}
+	case recordWrite:
+		finish, _ := op.Step.(finishCommit)
+		return finish.Parts > 0
+	}
+	return false
+}
+
+// isLaterPart is true of a commit's parts after the first.
+func (t *task) isLaterPart() bool {
+	write, _ := t.op.(recordWrite)
+	part, _ := write.Step.(stagePart)
+	return part.Index > 0
+}
+
+// presentsTicket is true of an adopter's poll.
 func presentsTicket(op operation) bool {
 	poll, ok := op.(adopt)
 	return ok && poll.Handle == Handle{poll.Handle.Token, poll.Secret}

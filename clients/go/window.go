@@ -7,8 +7,9 @@ import (
 
 const (
 	maxInFlight = 256
-	maxBatch    = maxInFlight / 2 // The other write numbers are kept for urgent requests.
-	maxQueued   = 16_384          // Of each priority.
+	maxBatch    = maxInFlight / 2 // The other write numbers are kept for urgent requests and upkeep.
+	maxQueued   = 16_384          // Of urgent tasks, of upkeep, and of the others.
+	maxBeside   = 32              // Of upkeep, while a batch is out.
 	maxResumed  = 8               // About as many long results as fit a client's reserve at the service.
 	// A due renewal may have to wait until a rate has paid for the whole batch. So a batch has the work
 	// of 128 acquires, and more only while the rate keeps up. A rate can drop at any time, though.
@@ -25,17 +26,21 @@ const (
 )
 
 // A window lets out one batch of an identity's ordinary requests at a time, so the slower the service
-// is, the less its clients send. Urgent requests leave at once. See rules 8 to 11 in docs/internals/protocol.md.
+// is, the less its clients send. Urgent requests and a little upkeep leave at once. See rules 8 to 11 in
+// docs/internals/protocol.md.
 type window struct {
-	urgent     urgentQueue // These two have the tasks that wait.
+	urgent     urgentQueue // These four have the tasks that wait.
+	upkeep     linked.List
 	ordinary   linked.List
-	stale      linked.List // The ordinary tasks that wait for spare capacity, oldest first.
-	hurried    linked.List // The urgent tasks that are out.
-	batch      linked.List // The ordinary tasks that are out.
-	taken      int         // Places.
-	inBatch    int         // Counts promoted tasks too, or an outage would draw the whole backlog out.
-	work       int64       // Of the latest batch, unless that has ended with none waiting.
-	stepAt     Instant     // These two are for stale tasks.
+	stale      linked.List     // The ordinary tasks that wait for spare capacity, oldest first.
+	hurried    linked.List     // The urgent tasks that are out.
+	batch      linked.List     // The ordinary tasks that are out.
+	taken      int             // Places.
+	out        [departures]int // A promoted task stays in its batch, or an outage would draw the whole backlog out.
+	laterParts int             // Those of commits that wait. A commit counts as one task.
+	upkeepWent bool            // It was the last ordinary task to leave.
+	work       int64           // Of the latest batch, unless that has ended with none waiting.
+	stepAt     Instant         // These two are for stale tasks.
 	restsUntil Instant
 
 	// Rule 9's exception. A busy client that is answered promptly sends through a sliding window, which
@@ -91,38 +96,65 @@ func (t *task) moveTo(list *linked.List) {
 // enter is false if maxQueued tasks are waiting already. A release is never refused, or its name would
 // stay taken.
 func (w *window) enter(t *task) bool {
-	exempt := t.releases() || t.safeUntil != never
+	waiting := w.ordinary.Len() + w.stale.Len() - w.laterParts
+	if t.urgent {
+		waiting = w.urgent.Len()
+	} else if t.isUpkeep() {
+		waiting = w.upkeep.Len()
+	}
 	switch {
-	case presentsTicket(t.op):
-		last := w.ordinary.Back()
-		if t.moveTo(&w.ordinary); last != nil && !presentsTicket(last.Value.(*task).op) {
-			w.ordinary.MoveToFront(t.element) // While only polls wait, they keep their order.
-		}
-	case t.urgent && (exempt || w.urgent.Len() < maxQueued):
-		w.urgent.add(t)
-	case !t.urgent && (exempt || w.ordinary.Len()+w.stale.Len() < maxQueued):
-		t.moveTo(&w.ordinary)
-	default:
+	case waiting >= maxQueued && !t.releases() && t.safeUntil == never && !presentsTicket(t.op):
 		return false
+	case t.urgent:
+		w.urgent.add(t)
+	default:
+		w.addOrdinary(t)
 	}
 	return true
+}
+
+func (w *window) addOrdinary(t *task) {
+	if t.isUpkeep() {
+		t.moveTo(&w.upkeep)
+		return
+	}
+	if t.moveTo(&w.ordinary); t.isLaterPart() {
+		w.laterParts++
+	}
+}
+
+func (w *window) stopWaiting(t *task) {
+	if (t.list == &w.ordinary || t.list == &w.stale) && t.isLaterPart() {
+		w.laterParts--
+	}
+}
+
+// waiting counts the ordinary tasks that may leave.
+func (w *window) waiting() int { return w.upkeep.Len() + w.ordinary.Len() }
+
+// No later task overtakes upkeep. Earlier ones take turns with it, so neither can starve.
+func (w *window) firstOrdinary() *task {
+	upkeep, other := w.upkeep.Front(), w.ordinary.Front()
+	if upkeep == nil || w.upkeepWent && other != nil && other.Value.(*task).askedAt < upkeep.Value.(*task).askedAt {
+		return other.Value.(*task)
+	}
+	return upkeep.Value.(*task)
 }
 
 func (w *window) leave(t *task) {
 	if t.list == &w.batch || t.list == &w.hurried {
 		w.taken--
+		w.out[t.left]--
 	}
-	if t.inBatch {
-		t.inBatch = false
-		w.inBatch--
-	}
+	w.stopWaiting(t)
 	w.urgent.remove(t)
 	t.moveTo(nil)
 }
 
 func (w *window) makeUrgent(t *task) {
 	switch t.urgent = true; t.list {
-	case &w.ordinary, &w.stale:
+	case &w.upkeep, &w.ordinary, &w.stale:
+		w.stopWaiting(t)
 		t.moveTo(nil)
 		w.urgent.add(t)
 	case &w.batch:
@@ -130,37 +162,47 @@ func (w *window) makeUrgent(t *task) {
 	}
 }
 
-func (w *window) letOutUrgent() *task { return w.letOut(w.urgent.takeFirst(), &w.hurried) }
+func (w *window) letOutUrgent() *task { return w.letOut(w.urgent.takeFirst(), leftAlone) }
 
 func (w *window) letOutBatch(overRate bool, start func(*task)) {
 	budget := int64(leastBudget)
 	if 2*w.work > budget && !overRate {
 		budget = least(2*w.work, mostBudget)
 	}
-	for w.work = 0; w.ordinary.Len() > 0 && w.taken < maxBatch && w.work < budget; {
-		t := w.letOut(w.ordinary.Front().Value.(*task), &w.batch)
+	for w.work = 0; w.waiting() > 0 && w.taken < maxBatch && w.work < budget; {
+		t := w.letOut(w.firstOrdinary(), leftInBatch)
 		w.work += t.work
 		start(t)
 	}
 }
 
 func (w *window) letOutStream(now Instant, start func(*task)) {
-	for now < w.flowsUntil && w.ordinary.Len() > 0 && w.taken < maxBatch+w.widening {
-		t := w.ordinary.Front().Value.(*task)
+	for now < w.flowsUntil && w.waiting() > 0 && w.taken < maxBatch+w.widening {
+		t := w.firstOrdinary()
 		if t.work > mostWorkInAStream {
 			return
 		}
 		w.work += t.work
-		start(w.letOut(t, &w.batch))
+		start(w.letOut(t, leftInBatch))
 	}
 }
 
-func (w *window) letOut(t *task, to *linked.List) *task {
-	t.moveTo(to)
-	w.taken++
-	if t.inBatch = to == &w.batch; t.inBatch {
-		w.inBatch++
+func (w *window) letOutBesideBatch(start func(*task)) {
+	for w.upkeep.Len() > 0 && w.out[leftBesideBatch] < maxBeside && w.taken < maxBatch+maxBeside+w.widening {
+		start(w.letOut(w.upkeep.Front().Value.(*task), leftBesideBatch))
 	}
+}
+
+func (w *window) letOut(t *task, how departure) *task {
+	w.stopWaiting(t)
+	if t.left = how; how == leftAlone {
+		t.moveTo(&w.hurried)
+	} else {
+		w.upkeepWent = t.list == &w.upkeep
+		t.moveTo(&w.batch)
+	}
+	w.taken++
+	w.out[how]++
 	return t
 }
 
@@ -177,7 +219,7 @@ func (w *window) outIn(wanted stage) []*task {
 }
 
 func (w *window) all() []*task {
-	return append(tasksIn(func(*task) bool { return true }, &w.hurried, &w.batch, &w.stale, &w.ordinary), w.urgent.tasks...)
+	return append(tasksIn(func(*task) bool { return true }, &w.hurried, &w.batch, &w.stale, &w.upkeep, &w.ordinary), w.urgent.tasks...)
 }
 
 func tasksIn(wanted func(*task) bool, lists ...*linked.List) (tasks []*task) {

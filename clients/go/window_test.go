@@ -82,7 +82,7 @@ func (c *byHand) awaitQueues(urgent, ordinary int) {
 	c.t.Helper()
 	w := &c.session.window
 	eventually(c.t, func() bool {
-		return inLoop(c.Client, func() bool { return w.urgent.Len() == urgent && w.ordinary.Len() == ordinary })
+		return inLoop(c.Client, func() bool { return w.urgent.Len() == urgent && w.waiting() == ordinary })
 	})
 	equal(c.t, locked(&c.session.mu, &c.session.dispatcher.lastCall), c.newest)
 }
@@ -113,6 +113,43 @@ func TestOrdinaryRequestsWaitForTheBatchThatIsOutAndThenLeaveTogether(t *testing
 		equal(t, c.next().urgent, false)
 	}
 	c.awaitQueues(0, 1)
+}
+
+func TestALittleUpkeepLeavesBesideTheBatchAndTheRestTakesTurnsWithEarlierRequests(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	first := c.next()
+	c.revoke()
+	c.awaitQueues(0, 1)
+	c.session.do(func() {
+		for i := 0; i < maxBeside+2; i++ {
+			c.session.submit(newWrite(handOff{}))
+		}
+	})
+	for i := 0; i < maxBeside; i++ {
+		sent := c.next()
+		equal(t, [2]any{sent.Operation, sent.urgent}, [2]any{handOff{}, false})
+	}
+	c.revoke()
+	c.awaitQueues(0, 4)
+	c.answer(first, Revocation{})
+	for _, handsOff := range []bool{false, true, true, false} {
+		equal(t, c.next().Operation == handOff{}, handsOff)
+	}
+}
+
+func TestTheQueueCountsACommitOnceAndItsLastWritePassesOtherCommitsParts(t *testing.T) {
+	var w window
+	for i := 0; i < 600*70; i++ {
+		equal(t, w.enter(newWrite(recordWrite{"jobs", stagePart{Index: uint8(i % 70)}})), true)
+	}
+	finish := newWrite(recordWrite{"jobs", finishCommit{Parts: 70}})
+	w.enter(finish)
+	equal(t, w.firstOrdinary(), finish)
+	for _, waiting := range w.all() {
+		w.leave(waiting)
+	}
+	equal(t, w.laterParts, 0)
 }
 
 func TestBatchesOfCostlyWritesGrowOnlyWhileTheRateKeepsUp(t *testing.T) {

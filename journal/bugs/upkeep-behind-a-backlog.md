@@ -26,14 +26,13 @@ That is at most 3 units in a TTL, which the client's keep-alives will cost anywa
 | the same, beside a backlog of 50 other clients with its key, at a rate of 200 or 1,000 | a rival gets in | holds | holds |
 | adoptions that fail, of one client's 1,600 of 30 s at a rate of 200, where their polls need 320 | 0 | 56 | 64 |
 
+**Fixed later.** Such writes now have [a line of their own in each client](../what-a-client-sends-first.md#upkeep). That closed the cases of gangs, hand-offs and the table's last row, in simulated time.
+
 **Still open.** If a client has several adoptions, and a rate delays an ordinary call by two thirds of a TTL, a rival still gets in.
 With a TTL of 3 s, that took the client's own backlog at a rate of 100 (200 held), or 50 other clients' backlog at 1,000. It needs the same rank at the frontend.
-
-The table's last row is open too, and is a regression: 3615f924 lost none of those adoptions.
-`BehindABacklog.OverARateSixteenHundred…` loses some at the same rate, in simulated time. That test was not run at 3615f924.
 
 An independent test also found that a gateway gives polls no rank: it sends each `Adopt` as a plain write. So a rival got into Java's sole adoption of 3 s, beside 50 clients with a backlog at a rate of 200. 3615f924 does the same.
 No fix was tried. A gateway would have to know when a ticket lapses, and how many adoptions its caller has. `http_adopter_in_a_crowd.py` is expected to fail.
 
-**Tests.** `BehindABacklog.*`, of which four are expected to fail; `crowd_beside_a_holder.py`; Go's `TestAnAdoptersPollLeadsABacklog` and `TestOverARateOnlyASoleAdopters…`.
+**Tests.** `BehindABacklog.*`, of which one is expected to fail; `crowd_beside_a_holder.py`; Go's `TestAnAdoptersPollLeadsABacklog` and `TestOverARateOnlyASoleAdopters…`.
 The script's crowds measure real time, so `make promises` runs them. With twenty clusters at once beside the simulator's sweeps, 4 of 40 runs of its gangs and hand-offs had lapses. Those were not traced.

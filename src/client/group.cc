@@ -249,7 +249,7 @@ void Group::on_answer(const leases::Result& result, Instant now) {
     for (Slot& slot : slots_) unfreshen(slot);
     send_due_alone(/*all=*/!denied, now);
   } else if (identity_ == client_.identity()) {
-    client_.note_seen(sent_at_, leases::Renewed{longest}, now);
+    client_.identity_.note_seen(sent_at_, leases::Renewed{longest}, now);
   }
   if (longest > 0ms && taken_ < leases::kLeasesPerExtraGroup) move_to_earlier_groups();
   set_timer();

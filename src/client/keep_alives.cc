@@ -66,7 +66,7 @@ void KeepAlives::note_room(std::uint32_t group) {
 }
 
 leases::KeepAlive KeepAlives::begin(std::uint32_t group) {
-  return {client_.identity(), ++last_beat_, client_.acknowledged(), group};
+  return {client_.identity(), ++last_beat_, client_.identity_.acknowledged(), group};
 }
 
 }  // namespace tidelock::client

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/reply.h"
+#include "leases/causes.h"
 
 namespace tidelock::client {
 
@@ -17,7 +18,7 @@ class KeyPatience {
   }
   [[nodiscard]] bool bears(const leases::Result& result, Instant now) {
     const auto* failed = std::get_if<leases::Failed>(&result);
-    if (failed == nullptr || !failed->message.starts_with("this key was revoked")) {
+    if (failed == nullptr || cause_of(*failed) != leases::Cause::kKeyRevoked) {
       ends_at_ = kNever;
       return false;
     }

@@ -8,8 +8,8 @@
 #include "api/ranges.h"
 #include "api/translate.h"
 #include "client/holding.h"
+#include "leases/causes.h"
 #include "leases/events.h"
-#include "leases/versions.h"
 
 namespace tidelock::gateway {
 namespace {
@@ -198,9 +198,9 @@ Refusal refusal_for(const leases::Failed& failed) {
       return {kConditionFailed, failed.message};
     case Reason::kFull:
       return {kFull, failed.message};
-    case Reason::kDenied:  // Only the message tells a key that is out of force from a missing
-                           // right.
-      return {failed.message.starts_with("this key") ? kUnauthenticated : kDenied, failed.message};
+    case Reason::kDenied:  // Any cause but a missing right is a key that is out of force.
+      return {cause_of(failed) == leases::Cause::kOther ? kDenied : kUnauthenticated,
+              failed.message};
     default:
       return {kUnavailable, failed.message, Outcome::kUnknown};
   }

@@ -30,7 +30,8 @@ class Arguments {
                     {"random", "0"},
                     {"from", "0"},
                     {"urgent", "0"},
-                    {"write", "0"}});
+                    {"write", "0"},
+                    {"upkeep", "0"}});
   }
 
   [[nodiscard]] std::uint64_t number(const std::string& key) const { return numbers(key).at(0); }
@@ -113,8 +114,10 @@ class Player : private Link {
   void call(const Arguments& args) {
     const auto id = std::make_shared<CallId>();
     const leases::Request read = leases::Get{Bytes(args.number("size"), 'n')};
+    leases::Write write{.operation = leases::Resolve{}};
+    if (args.number("upkeep") == 1) write.operation = leases::HandOff{};
     *id = connection_.value().call(
-        args.number("write") == 1 ? leases::Write{.operation = leases::Resolve{}} : read, now_,
+        args.number("write") == 1 ? write : read, now_,
         [this, id](auto&&, auto) { output(fmt::format("answered call={}", id->value)); },
         static_cast<Priority>(args.number("urgent")));
   }

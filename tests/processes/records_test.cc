@@ -45,6 +45,17 @@ class ClusterRecords : public Losing {
   }
 };
 
+// Their 35,000 parts are more than a client's queue takes of other requests.
+TEST_F(ClusterRecords, OneClientSendsSixHundredLargePutsAtOnce) {
+  start_with_a_space();
+  Client patient({.config_file = cluster->config_file(), .retry_for = 5min});
+  std::vector<Pending<Committed>> puts;
+  for (int i = 0; i < 600; ++i) {
+    puts.push_back(patient.space("jobs").put(std::to_string(i), std::string(50'000, 'v')));
+  }
+  EXPECT_EQ(std::ranges::count_if(puts, [](auto& put) { return bool(put.wait()); }), 600);
+}
+
 TEST_F(ClusterRecords, TheCommandsKeepAnyBytesAndExitByTheAnswer) {
   start();
   EXPECT_THAT(patiently("put-record jobs k v"), Exits(2, "tidelock add-space"));

@@ -256,7 +256,7 @@ TEST_F(OverloadedGroup, ServesASharedSocketAtFullSpeedAndThenItsFreshCallsFirst)
 // Most clients have a backlog when their next call comes.
 TEST_F(OverloadedGroup, CompletesABurstAndLetsAClientsFreshCallsPassItsBacklog) {
   connect(1, 5000, 0, 1s);
-  sockets[0].write_ordinarily(leases::Redeem{});
+  sockets[0].write_ordinarily(leases::SetValue{});
   measure(16'000, 3s);
   const std::size_t left = figures.offered - figures.done;
   measure(2000, 300ms);

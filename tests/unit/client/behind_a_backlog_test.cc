@@ -69,7 +69,7 @@ struct BehindABacklog : ::testing::Test {
 };
 
 TEST_F(BehindABacklog, AGangKeepsItsPlaces) {
-  KNOWN_ISSUE(gang_stays_first([&] { begin_backlog(); }));
+  EXPECT_TRUE(gang_stays_first([&] { begin_backlog(); }));
 }
 
 TEST_F(BehindABacklog, OfOtherClientsAGangKeepsItsPlaces) {
@@ -134,14 +134,14 @@ TEST_F(BehindABacklog, OverARateSixteenHundredAdoptionsAllSucceed) {
         adoptions, [&](const auto& each) { return world.await(each).holdings.empty(); });
   };
   ASSERT_EQ(failures_at(200), 0);
-  KNOWN_ISSUE(failures_at(100) == 0);
+  EXPECT_EQ(failures_at(100), 0);
 }
 
 TEST_F(BehindABacklog, OverARateAdoptersNeverRankWithRenewals) {
   for (int i = 0; i < 400; ++i) adopt(*bob.hold(std::to_string(i), 30s));
   world.run_for(1s);
   world.rate = 20;
-  world.run_for(25s);
+  world.run_for(29s);
   EXPECT_GE(ada.calls.ordinary.size(), 800);
   EXPECT_EQ(ada.calls.urgent.size(), 0);
 }
@@ -159,7 +159,35 @@ TEST_F(BehindABacklog, ALeaseIsPassedOnBeforeItExpires) {
     return world.await(ada.write(redeem)).as<leases::Granted>() != nullptr &&
            world.await(adoption).as<leases::Adopted>() != nullptr;
   };
-  KNOWN_ISSUE(ticket.as<leases::Transferred>() != nullptr && both_are_taken_over());
+  EXPECT_TRUE(ticket.as<leases::Transferred>() != nullptr && both_are_taken_over());
+}
+
+TEST_F(BehindABacklog, AHandOffTakesAlongTheEarlierWritesThatNeedItsLease) {
+  const auto lease = ada.hold("a", 1min);
+  begin_backlog();
+  const auto set = ada.write(leases::SetValue{lease->handle(), "state"});
+  const auto guarded = ada.write(leases::Conditional{{"a", lease->handle().token}, take("b")});
+  const auto other = ada.write(take("c"));
+  EXPECT_TRUE(world.await(ada.write(leases::HandOff{lease->handle()})).as<leases::HandedOff>());
+  EXPECT_TRUE(world.await(set).as<leases::ValueSet>());
+  EXPECT_TRUE(world.await(guarded).as<leases::Granted>());
+  EXPECT_FALSE(*other);
+}
+
+TEST_F(BehindABacklog, UpkeepAndEarlierRequestsTakeTurnsAndLaterOnesWait) {
+  std::string order;
+  const auto ask = [&](char label, int count, const leases::Operation& operation) {
+    for (int i = 0; i < count; ++i) {
+      ada.client.write(operation, world.now, [&order, label](const Reply&) { order += label; });
+    }
+    world.run_for(10us);
+  };
+  ask('-', 1, take("first"));
+  ask('e', 2, take("earlier"));
+  ask('u', Window::kMaxBesideBatch + 4, leases::HandOff{});
+  ask('l', 2, take("later"));
+  world.run_for(1s);
+  EXPECT_EQ(order, "-" + std::string(Window::kMaxBesideBatch, 'u') + "eueuuull");
 }
 
 // However few each client made urgent, those of many clients would hold up another's renewals.

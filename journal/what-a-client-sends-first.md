@@ -31,3 +31,20 @@ So the rule earns its place, and the variants only trade time for timeouts.
 
 **Fresh calls first, in every overload, was not built for the libraries.** This is reasoned, and not measured. Most callers wait for one answer before they ask again: threads, goroutines and a gateway's connections.
 Each answered caller comes back as fresh and takes the free place, so the others starve. With 3,000 callers at 1,000 calls a second, every call takes 3 s in order, and most of the waiting ones would time out with fresh calls first.
+
+## Shared connections
+
+Only the bench puts many identities on one connection, so **this section changes its figures and nothing for users.** Its arrivals do not wait for answers, which is where fresh calls first is right.
+A backlog that was close to timing out used to get half of a full window, and at last all of it. That kept fresh calls slow long after a burst. It now gets what is left, and one call in eight.
+
+A throwaway story in the simulator had 44,000 clients on two sockets, and a group that executes 71,000 requests a second. In the bursts, 84% of the calls are renewals, which merge while they wait.
+The figures are slow seconds, from one seed. Every call completed, but for 0.11% in the last row.
+
+| | 50,000 a second, doubled for 5 s | 58,000, doubled for 5 s | 25,000, and 110,000 for 4 s, with no renewals |
+|---|---|---|---|
+| before | 5.7 | 7.9 | 4.7 |
+| no share for late calls | 5.7 | 6.7 | 4.3 |
+| **that, fresh for 10 ms in place of 100, and a window of 15 ms in place of 25** | **5.3** | **5.8** | **4.2** |
+| fresh for 3 ms, a window of 12 ms, and no share at all for a backlog | 5.5 | | |
+
+**A wrong guess.** The story's first runs never recovered under any rule, which looked like a fault of the window. Its principal was over its rate.

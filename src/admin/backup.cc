@@ -190,7 +190,8 @@ std::vector<Bytes> server_addresses(const config::Config& config) {
   std::set<Bytes> addresses;
   const auto add = [&](const net::HostPort& address) {
     addresses.insert(address.text());
-    for (const net::Address& found : address.try_resolve_all()) addresses.insert(found.text());
+    for (const net::Address& found : address.try_resolve_both_families())
+      addresses.insert(found.text());
   };
   for (const Member member : roll_of(config)) add(address_of(member, config));
   for (const config::Spare& spare : config.spares) {

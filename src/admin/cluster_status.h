@@ -27,8 +27,9 @@ struct ClusterStatus {
   // Whether a read through a frontend's client address was answered, for those that were tried.
   // A survey tries none. A health check must: see monitor::Prober.
   std::map<Member, bool> probes;
-  nopaxos::Membership listed{};  // The configuration's replicas.
-  std::set<Member> vacant{};     // Places in the lists above that have no server.
+  nopaxos::Membership listed{};                // The configuration's replicas.
+  std::set<Member> vacant{};                   // Places in the lists above that have no server.
+  std::map<Member, std::string> why_silent{};  // See OperatorPort::explain_silence().
 
   // The newest membership that the configuration has, or the leader, or else any replica.
   [[nodiscard]] nopaxos::Membership group() const;

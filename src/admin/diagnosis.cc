@@ -42,8 +42,9 @@ class Diagnosis {
     if (status_.silent()) {
       note_unresolved_names();
       if (!status_.complaint) {
-        add(fmt::format("no server answers, at {} or the other addresses",
-                        address_of(members_of(config_).front(), config_).text()),
+        add(fmt::format("no server answers, at {}{} or the other addresses",
+                        address_of(members_of(config_).front(), config_).text(),
+                        why_silent(members_of(config_).front())),
             "start the servers (on one machine: `tidelock up`), or check their addresses");
       }
       return std::move(findings_);
@@ -295,10 +296,16 @@ class Diagnosis {
     for (const Member::Role role : {kReplica, kSequencer, kController}) {
       for (const std::uint8_t index : absent(role)) {
         const Member member{role, index};
-        add(fmt::format("{} at {} is silent", member.name(), address_of(member, config_).text()),
+        add(fmt::format("{} at {} is silent{}", member.name(), address_of(member, config_).text(),
+                        why_silent(member)),
             advice_for_silent(member));
       }
     }
+  }
+
+  [[nodiscard]] std::string why_silent(Member member) const {
+    const auto why = status_.why_silent.find(member);
+    return why == status_.why_silent.end() || why->second.empty() ? "" : " (" + why->second + ")";
   }
 
   [[nodiscard]] std::string advice_for_silent(Member member) const {

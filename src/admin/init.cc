@@ -45,7 +45,7 @@ bool has_free_ports(const config::Config& config) {
   return std::ranges::all_of(members_of(config), [&](Member member) {
     const bool serves_clients =
         member.role == Member::Role::kSequencer || member.role == Member::Role::kProxy;
-    return net::UdpSocket::is_free(address_of(member, config).resolve()) &&
+    return net::UdpSocket::is_free(address_of(member, config).resolve_local()) &&
            (!serves_clients || net::UdpSocket::is_free(client_address_of(member, config)));
   });
 }
@@ -335,7 +335,7 @@ bool create_disk(const config::Config& config, std::uint8_t replica, ByteView sn
         replica);
   }
   note_cluster(config);
-  const Residence home(disk, options.owner, config.replicas[replica].address.resolve());
+  const Residence home(disk, options.owner, config.replicas[replica].address.resolve_local());
   storage::format(disk, options.owner, net::system_entropy, snapshot, before_keys.has_value(),
                   keyring.least_version());
   if (before_keys) disk.note_unused(*before_keys);
@@ -391,8 +391,10 @@ void require_unborn(const config::Config& config) {
 std::vector<unsigned> local_replicas(const config::Config& config) {
   std::vector<unsigned> local;
   for (unsigned index = 0; index < config.replicas.size(); ++index) {
-    const std::vector any_port = config.replicas[index].address.with_port(0).try_resolve_all();
-    if (!any_port.empty() && net::UdpSocket::is_free(any_port.front())) local.push_back(index);
+    const std::vector any_port =
+        config.replicas[index].address.with_port(0).try_resolve_both_families();
+    if (!any_port.empty() && net::UdpSocket::is_free(net::first_local(any_port)))
+      local.push_back(index);
   }
   return local;
 }

@@ -61,7 +61,7 @@ LocalCluster::LocalCluster(const config::Path& file, const config::Config& confi
   if (options.with_faults) board_.emplace();
   // A port in use is better reported here than in some server's log.
   for (const Member member : members_of(config_)) {
-    const net::UdpSocket for_peers(address_of(member, config_).resolve());
+    const net::UdpSocket for_peers(address_of(member, config_).resolve_local());
     if (member.role == Member::Role::kSequencer || member.role == Member::Role::kProxy) {
       const net::UdpSocket for_clients(client_address_of(member, config_));
     }

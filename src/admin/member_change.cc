@@ -138,8 +138,8 @@ bool MemberChange::was_heard_elsewhere(Member proxy) {
   if (!exists(proxy, before_)) return admin_.locate_proxy(proxy.index).has_value();
   if (status_.process(proxy) != nullptr) return false;
   const std::optional heard_at = admin_.locate_proxy(proxy.index);
-  return heard_at &&
-         std::ranges::count(address_of(proxy, before_).try_resolve_all(), heard_at->resolve()) == 0;
+  return heard_at && std::ranges::count(address_of(proxy, before_).try_resolve_both_families(),
+                                        heard_at->resolve()) == 0;
 }
 
 void MemberChange::move_replica(std::uint8_t index) {

@@ -33,7 +33,7 @@ class Stranger {
  public:
   explicit Stranger(const std::vector<Bytes>& places) {
     for (const Bytes& place : places) {
-      for (const net::Address& address : net::HostPort::parse(place).try_resolve_all())
+      for (const net::Address& address : net::HostPort::parse(place).try_resolve_both_families())
         add(address);
     }
   }

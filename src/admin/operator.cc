@@ -60,7 +60,7 @@ ClusterStatus Operator::survey(Duration patience) {
   status.listed = config::list_members(config_).group;
   status.vacant = vacancies_of(config_);
   if (port_.renew_socket_if_unfit()) watch_socket();
-  while (port_.socket().take_unreachable()) continue;  // Old news.
+  port_.forget_closed_ports();
   ++number_;
 
   std::vector<nopaxos::Node> awaited = nodes_of(config_);
@@ -76,16 +76,20 @@ ClusterStatus Operator::survey(Duration patience) {
       for (const nopaxos::Node node : awaited) port_.send(node, {number_, inquiry});
       ask_at = net::now() + kAskAgainAfter;
     }
-    std::erase_if(awaited, [&](auto node) { return !port_.addresses().find(member_at(node)); });
+    std::erase_if(awaited,
+                  [&](auto node) { return port_.addresses().all(member_at(node)).empty(); });
     if (!awaited.empty()) poller_.wait_until(std::min(ask_at, give_up_at));
     collect_reports(status, usual_end);
     std::erase_if(awaited, [&](nopaxos::Node node) { return status.process(member_at(node)); });
-    while (const auto down = port_.socket().take_unreachable()) {
-      const std::optional<Member> member = port_.addresses().member_with(*down);
+    while (const std::optional member = port_.take_stopped()) {
       std::erase_if(awaited, [&](auto node) { return member_at(node) == member; });
     }
   }
   for (const nopaxos::Node silent : awaited) distances_[silent].far = false;
+  for (const nopaxos::Node node : nodes_of(config_)) {
+    const Member member = member_at(node);
+    if (!status.process(member)) status.why_silent[member] = port_.explain_silence(member);
+  }
   status.unresolved = port_.addresses().problems();
   status.complaint = port_.take_complaint();
   return status;
@@ -143,7 +147,7 @@ std::optional<nopaxos::MemberList> Operator::ask_for_members(Duration for_names)
       accounted_for = 0;
     }
     poller_.wait_until(std::min(ask_at, end));
-    while (port_.socket().take_unreachable()) ++accounted_for;
+    while (port_.take_stopped()) ++accounted_for;
     port_.drain([&](std::uint8_t /*index*/, const Numbered<Report>& report) {
       ++accounted_for;
       end = std::min(end, net::now() + kAskAgainAfter);

@@ -187,7 +187,7 @@ void require_fit_machine(const config::Replica& machine, const Binding& binding,
   if (machine.zone.empty() && !zone_outlook(config).zones.empty()) {
     throw Error("the spare needs a zone, since other servers have one");
   }
-  const net::UdpSocket own(binding.for_peers(machine.address.resolve()));
+  const net::UdpSocket own(binding.for_peers(binding.advertised_to_peers(machine.address)));
 }
 
 // Returns once the spare is a member, or false on SIGTERM or if it has been removed.

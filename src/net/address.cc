@@ -31,6 +31,11 @@ Address Address::with_port(std::uint16_t port) const {
   return moved;
 }
 
+Address Address::unmapped() const {
+  if (!is_ipv6() || !IN6_IS_ADDR_V4MAPPED(&storage_.v6.sin6_addr)) return *this;
+  return from_ip(ip().substr(sizeof(in6_addr) - sizeof(in_addr)), port());
+}
+
 bool Address::is_multicast() const {
   return is_ipv6() ? IN6_IS_ADDR_MULTICAST(&storage_.v6.sin6_addr)
                    : IN_MULTICAST(ntohl(ipv4_host().s_addr));

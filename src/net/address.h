@@ -21,6 +21,8 @@ class Address {
 
   [[nodiscard]] std::uint16_t port() const { return ntohs(storage_.v4.sin_port); }
   [[nodiscard]] Address with_port(std::uint16_t port) const;
+  // An IPv6 socket shows an IPv4 peer as ::ffff:A.B.C.D. This gives the IPv4 address.
+  [[nodiscard]] Address unmapped() const;
   [[nodiscard]] bool is_ipv6() const { return storage_.any.sa_family == AF_INET6; }
   [[nodiscard]] bool is_multicast() const;
   [[nodiscard]] bool is_loopback() const;

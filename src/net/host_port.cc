@@ -48,6 +48,12 @@ bool means_loopback(const std::string& host) {
   return name.find("localhost") != std::string::npos || name == "ip6-loopback";
 }
 
+std::vector<Address> first_family_of(std::vector<Address> found) {
+  const bool is_ipv6 = !found.empty() && found.front().is_ipv6();
+  std::erase_if(found, [&](const Address& address) { return address.is_ipv6() != is_ipv6; });
+  return found;
+}
+
 // It only asks the routing table, and sends nothing.
 Address source_towards(const Address& destination) {
   const UdpSocket socket(destination.any());
@@ -94,10 +100,7 @@ std::string HostPort::text() const {
 }
 
 std::vector<Address> HostPort::resolve_all() const {
-  std::vector<Address> found = resolve_both_families();
-  const bool is_ipv6 = found.front().is_ipv6();
-  std::erase_if(found, [&](const Address& address) { return address.is_ipv6() != is_ipv6; });
-  return found;
+  return first_family_of(resolve_both_families());
 }
 
 std::vector<Address> HostPort::resolve_both_families() const {
@@ -152,18 +155,32 @@ std::vector<Address> HostPort::look_up_all() const {
   return found;
 }
 
-Address HostPort::resolve_local() const {
-  const std::vector<Address> all = resolve_all();
-  const auto local = std::ranges::find_if(
-      all, [](const Address& address) { return UdpSocket::is_free(address.with_port(0)); });
-  return local == all.end() ? all.front() : *local;
-}
+Address HostPort::resolve_local() const { return first_local(resolve_both_families()); }
 
 std::vector<Address> HostPort::try_resolve_all() const {
+  return first_family_of(try_resolve_both_families());
+}
+
+std::vector<Address> HostPort::try_resolve_both_families() const {
   try {
-    return resolve_all();
+    return resolve_both_families();
   } catch (const Error&) {
     return {};
+  }
+}
+
+Address first_local(const std::vector<Address>& addresses) {
+  const auto local = std::ranges::find_if(
+      addresses, [](const Address& address) { return UdpSocket::is_free(address.with_port(0)); });
+  return local == addresses.end() ? addresses.front() : *local;
+}
+
+std::optional<std::string> why_unroutable(const Address& destination) {
+  try {
+    std::ignore = source_towards(destination);
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error.what();
   }
 }
 

@@ -41,10 +41,11 @@ class HostPort {
   // The same, followed by the IPv6 addresses of a host that has both kinds.
   [[nodiscard]] std::vector<Address> resolve_both_families() const;
   [[nodiscard]] Address resolve() const { return literal_ ? *literal_ : resolve_all().front(); }
-  // For listening under a name that several machines share: this machine's address, if it has one.
+  // For listening: the first of both families' addresses that this machine has, or else the first.
   [[nodiscard]] Address resolve_local() const;
-  // Like resolve_all(), but a host without an address gives an empty list.
+  // With these, a host without an address gives an empty list.
   [[nodiscard]] std::vector<Address> try_resolve_all() const;
+  [[nodiscard]] std::vector<Address> try_resolve_both_families() const;
 
   friend bool operator==(const HostPort& left, const HostPort& right) {
     return left.host_ == right.host_ && left.port_ == right.port_;
@@ -59,6 +60,11 @@ class HostPort {
   std::optional<Address> literal_;
   Peers peers_;
 };
+
+// The first that this machine has, or else the first.
+[[nodiscard]] Address first_local(const std::vector<Address>& addresses);
+// Why this machine cannot send there, if its routing table shows that.
+[[nodiscard]] std::optional<std::string> why_unroutable(const Address& destination);
 
 // True only if that is known without a name server.
 [[nodiscard]] bool families_differ(const HostPort& one, const HostPort& other);

@@ -32,6 +32,8 @@ UdpSocket::UdpSocket(const Address& local, Sharing sharing)
     const int option = sharing == Sharing::kSteered ? SO_REUSEPORT : SO_REUSEADDR;
     require(set_option(fd(), SOL_SOCKET, option, 1), "share a port");
   }
+  // A place to send from reaches both families, whatever net.ipv6.bindv6only says.
+  if (local.is_ipv6() && local == local.any()) set_option(fd(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   if (::bind(fd(), local.raw(), local.size()) < 0) explain_bind_failure(local);
 }
 
@@ -98,9 +100,9 @@ bool UdpSocket::set_filter(std::span<const sock_filter> program) {
 void UdpSocket::accept_trains() { set_option(fd(), SOL_UDP, UDP_GRO, 1); }
 
 void UdpSocket::report_unreachable() {
-  require(address().is_ipv6() ? set_option(fd(), IPPROTO_IPV6, IPV6_RECVERR, 1)
-                              : set_option(fd(), IPPROTO_IP, IP_RECVERR, 1),
-          "ask for ICMP errors");
+  if (address().is_ipv6())
+    require(set_option(fd(), IPPROTO_IPV6, IPV6_RECVERR, 1), "ask for ICMP errors");
+  require(set_option(fd(), IPPROTO_IP, IP_RECVERR, 1), "ask for ICMP errors");
 }
 
 bool UdpSocket::send(const Address& to, ByteView datagram) const {
@@ -157,7 +159,7 @@ std::optional<Address> UdpSocket::take_unreachable() const {
     const cmsghdr* header = CMSG_FIRSTHDR(&message);
     sock_extended_err error{};
     if (header) std::memcpy(&error, CMSG_DATA(header), sizeof error);
-    if (error.ee_errno == ECONNREFUSED) return destination;
+    if (error.ee_errno == ECONNREFUSED) return destination.unmapped();
   }
 }
 

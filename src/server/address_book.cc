@@ -1,10 +1,14 @@
 #include "server/address_book.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "base/error.h"
 #include "config/members.h"
+#include "net/clock.h"
+#include "net/udp_socket.h"
 #include "server/charter.h"
 #include "server/process/log.h"
 #include "storage/checksum.h"
@@ -20,6 +24,18 @@ std::vector<net::HostPort> names_of(const std::vector<Member>& members,
   return names;
 }
 
+std::vector<net::Address> look_up(const net::HostPort& name,
+                                  const std::optional<net::Address>& local) {
+  std::vector<net::Address> all = name.resolve_both_families();
+  if (!local) return all;
+  const net::Address first = all.front();
+  std::erase_if(all, [&](const auto& each) { return each.is_ipv6() != local->is_ipv6(); });
+  if (!all.empty()) return all;
+  throw Error(
+      "the host \"{}\" is at {}, but this server listens on {}: both must be IPv4, or both IPv6",
+      name.host(), first.host(), local->host());
+}
+
 }  // namespace
 
 AddressesDigest digest_addresses(const config::Config& config) {
@@ -30,11 +46,13 @@ AddressesDigest digest_addresses(const config::Config& config) {
   return digest;
 }
 
-AddressBook::AddressBook(config::Config config)
+AddressBook::AddressBook(config::Config config, const std::optional<net::Address>& local)
     : file_(config),
       config_(std::move(config)),
       members_(members_of(config_)),
-      resolver_(names_of(members_, config_), {.interval = kLookupInterval}) {}
+      resolver_(names_of(members_, config_),
+                {.interval = kLookupInterval,
+                 .look_up = [local](const net::HostPort& name) { return look_up(name, local); }}) {}
 
 bool AddressBook::poll() {
   if (reading_.valid() && reading_.wait_for(0s) == std::future_status::ready) adopt_file();
@@ -85,31 +103,52 @@ void AddressBook::adopt_file() {
   }
 }
 
-const net::Address* AddressBook::find(Member member) const {
+std::span<const net::Address> AddressBook::all(Member member) const {
   const auto place = std::ranges::find(members_, member);
-  if (place == members_.end()) return nullptr;
-  const std::vector<net::Address>& addresses = resolver_.addresses(place - members_.begin());
-  return addresses.empty() ? nullptr : &addresses.front();
+  if (place == members_.end()) return {};
+  return resolver_.addresses(place - members_.begin());
+}
+
+std::span<const net::Address> AddressBook::targets(Member member) const {
+  const std::span addresses = all(member);
+  if (addresses.size() < 2) return addresses;
+  const auto heard = heard_.find(member);
+  if (heard == heard_.end() || net::now() >= heard->second.until) return addresses;
+  const auto listed = std::ranges::find(addresses, heard->second.at);
+  return listed == addresses.end() ? addresses : std::span(listed, 1);
+}
+
+void AddressBook::note_heard(Member member, const net::Address& source, Instant now) {
+  if (all(member).size() < 2 || std::ranges::count(targets(member), source) == 0) return;
+  heard_[member] = {source, now + kHeardAddressLasts};
 }
 
 std::optional<Member> AddressBook::member_with(const net::Address& address) const {
   for (const Member member : members_) {
-    if (const net::Address* its = find(member); its && *its == address) return member;
+    if (const std::span its = targets(member); its.size() == 1 && its.front() == address)
+      return member;
   }
   return std::nullopt;
 }
 
-net::Address AddressBook::wildcard() const { return net::wildcard_for(resolver_.all_addresses()); }
+net::Address AddressBook::wildcard() const {
+  const std::vector<net::Address> addresses = resolver_.all_addresses();
+  const auto ipv6 = std::ranges::find_if(addresses, &net::Address::is_ipv6);
+  const bool needs_ipv6 = ipv6 != addresses.end() && net::UdpSocket::is_free(ipv6->any());
+  return needs_ipv6 ? ipv6->any() : net::wildcard_for({});
+}
 
 AddressesDigest AddressBook::digest() const { return digest_addresses(config_); }
 
 void AddressBook::log_changes() {
   for (std::size_t i = 0; i < members_.size(); ++i) {
     const net::HostPort& name = resolver_.names()[i];
-    const net::Address* address = find(members_[i]);
-    if (name.literal() || !address) continue;
-    if (std::exchange(logged_addresses_[members_[i]], *address) == *address) continue;
-    log::info("name resolved", {{"name", name.text()}, {"address", address->text()}});
+    const std::string found =
+        absl::StrJoin(resolver_.addresses(i), ",",
+                      [](std::string* out, const net::Address& each) { *out += each.text(); });
+    if (name.literal() || found.empty()) continue;
+    if (std::exchange(logged_addresses_[members_[i]], found) == found) continue;
+    log::info("name resolved", {{"name", name.text()}, {"address", found}});
   }
   const std::vector<std::string> before = std::exchange(logged_failures_, resolver_.failures());
   for (const std::string& failure : logged_failures_) {

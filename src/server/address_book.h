@@ -3,6 +3,7 @@
 #include <future>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,7 +28,8 @@ class AddressBook {
  public:
   static constexpr Duration kFirstLookupsTimeout = 2s;
 
-  explicit AddressBook(config::Config config);
+  // With `local`, it has only the addresses that a socket there can reach: those of its family.
+  explicit AddressBook(config::Config config, const std::optional<net::Address>& local = {});
 
   // Takes in new addresses, without waiting, and logs the changes. False if there were none.
   bool poll();
@@ -47,15 +49,26 @@ class AddressBook {
   // The configuration, with the servers that it knows now.
   [[nodiscard]] const config::Config& config() const { return config_; }
 
-  // Null if it has none. Of a name's several addresses, the one that its server listens on.
-  [[nodiscard]] const net::Address* find(Member member) const;
+  [[nodiscard]] std::span<const net::Address> all(Member member) const;
+  // Where to send. Of a name's several addresses, that is the one from which its server has just
+  // been heard; if there is none, it is all of them.
+  [[nodiscard]] std::span<const net::Address> targets(Member member) const;
+  // For each authentic datagram. A server keeps its address for as long as it is heard there.
+  void note_heard(Member member, const net::Address& source, Instant now);
+  // The one whose only target this is.
   [[nodiscard]] std::optional<Member> member_with(const net::Address& address) const;
-  [[nodiscard]] net::Address wildcard() const;  // Of the servers' family: a place to send from.
+  [[nodiscard]] net::Address wildcard() const;  // A place from which to send to any of them.
   [[nodiscard]] AddressesDigest digest() const;
   [[nodiscard]] std::vector<std::string> problems() const { return resolver_.problems(); }
 
  private:
   static constexpr Duration kLookupInterval = 2s;
+  static constexpr Duration kHeardAddressLasts = 1s;
+
+  struct Heard {
+    net::Address at;
+    Instant until;
+  };
 
   void adopt_file();
   void log_changes();
@@ -65,11 +78,12 @@ class AddressBook {
   config::Config config_;
   std::vector<Member> members_;  // In the order of the resolver's names.
   net::Resolver resolver_;
+  std::map<Member, Heard> heard_;  // Only of names with several addresses.
   std::future<config::Config> reading_;
   bool polled_ = false;
   std::string file_problem_;  // Logged already, as are these two.
   std::vector<std::string> logged_failures_;
-  std::map<Member, net::Address> logged_addresses_;
+  std::map<Member, std::string> logged_addresses_;
 };
 
 }  // namespace tidelock::server

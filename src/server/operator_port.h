@@ -39,6 +39,13 @@ class OperatorPort {
     return std::min(intake_.deadline(), outbox_.deadline());
   }
 
+  // These three need a socket that reports what is unreachable.
+  void forget_closed_ports();
+  // The next server that has proved, since then, to listen at none of its addresses.
+  [[nodiscard]] std::optional<Member> take_stopped();
+  // For each address of a server that has not answered. Empty if the configuration says it all.
+  [[nodiscard]] std::string explain_silence(Member member) const;
+
   [[nodiscard]] net::UdpSocket& socket() { return socket_; }
   [[nodiscard]] AddressBook& addresses() { return addresses_; }
   [[nodiscard]] const AddressBook& addresses() const { return addresses_; }
@@ -57,6 +64,7 @@ class OperatorPort {
   seal::KeyringFollower keys_;
   seal::PeerChannel channel_;
   std::map<nopaxos::Node, Challenge> challenges_;
+  std::vector<net::Address> closed_;
   Drops drops_;
   std::optional<seal::Complaint> complaint_;
 };

@@ -24,14 +24,16 @@ Launch Invocation::launch() const {
 Setup::Setup(const Invocation& given)
     : invocation(given),
       config(config::with_members(config::load(given.config_file), given.members)),
-      advertised(address_of(given.member, config).resolve()),
+      advertised(given.binding.advertised_to_peers(address_of(given.member, config))),
       address(given.binding.for_peers(advertised)),
       charter(charter_of(config)),
       keys(config.cluster_key, given.member.role == Member::Role::kProxy
                                    ? seal::KeyRole::kProxy
                                    : seal::KeyRole::kCluster) {
   if (self().role == Member::Role::kSequencer || self().role == Member::Role::kProxy) {
-    advertised_to_clients = client_address_of(self(), config);
+    advertised_to_clients = given.binding.advertised_to_clients(
+        (self().role == Member::Role::kProxy ? config.proxies : config.sequencers)[self().index]
+            .client_address);
     client_address = given.binding.for_clients(advertised_to_clients);
   }
   require_predecessor_of(keys.key(), config);
@@ -40,10 +42,11 @@ Setup::Setup(const Invocation& given)
   std::signal(SIGPIPE, SIG_IGN);     // A server outlives the reader of its log.
 }
 
-void Setup::require_unmoved(const net::Address* present) const {
-  if (invocation.binding.peers.empty() || present == nullptr || *present == advertised) return;
+void Setup::require_unmoved(std::span<const net::Address> present) const {
+  if (invocation.binding.peers.empty() || present.empty()) return;
+  if (std::ranges::count(present, advertised) > 0) return;
   throw Error("this server's address has changed from {} to {}; start it again", advertised.text(),
-              present->text());
+              present.front().text());
 }
 
 Intake Setup::peer_intake() const {

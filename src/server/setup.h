@@ -36,9 +36,9 @@ struct Setup {
 
   [[nodiscard]] Member self() const { return invocation.member; }
   [[nodiscard]] const net::FaultBoard* faults() const { return board ? &*board : nullptr; }
-  // Throws Error if a server that listens elsewhere finds that its `present` address is not the one
+  // Throws Error if a server that listens elsewhere finds that its `present` addresses lack the one
   // that it advertises. Its disk's home, and the route that clients get, would be wrong.
-  void require_unmoved(const net::Address* present) const;
+  void require_unmoved(std::span<const net::Address> present) const;
   // Where its datagrams to other servers most likely seem to come from.
   [[nodiscard]] const net::Address& source() const {
     return address.with_port(0) == address.any() ? advertised : address;

@@ -142,7 +142,7 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
   void kill(std::uint8_t sequencer) override {
     const std::optional<Process>& process = wards_.at(sequencer).process;
     // Without its address we have asked it nothing, so its silence means nothing.
-    if (!process || !port_.addresses().find(sequencer_member(sequencer))) return;
+    if (!process || port_.addresses().all(sequencer_member(sequencer)).empty()) return;
     log::warn("killing silent sequencer", {{"sequencer", sequencer}, {"pid", process->pid()}});
     process->signal(SIGKILL);
   }

@@ -110,7 +110,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 
 - [small-mtus](small-mtus.md): every datagram fits an MTU of 1,280, a long message is two sealed pieces, and what that costs.
 - [dead-peers](dead-peers.md): datagrams that wait for ARP fill a send buffer, so a stand-in on the same port sends the rest.
-- [both-families](both-families.md): a client probes the other family of a name, and asks DNS seldom while the cluster routes it.
+- [both-families](both-families.md): clients, servers and commands try every address of a name, and a routed client asks DNS seldom.
 - [overload](overload.md): what fed on itself when the load was too much, and what stopped it.
 - [overload-ends-by-itself](overload-ends-by-itself.md): windows for shared connections, shedding at the socket, stale requests, and appointments for hellos.
 - [backlogs](backlogs.md): a backlog stays in its client during an outage, and leaves in steps; what is left of the herd, the burst and the zone.
@@ -139,6 +139,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [renewals-by-deadline](renewals-by-deadline.md): why a holder of 100,000 leases lost them.
 - [source-ports](source-ports.md): leaving a dead backend of a UDP load balancer.
 - [gateway](gateway.md): the HTTP gateway's server, keys and pool of clients, with first figures against etcd.
+- [gateway-keep-alives](gateway-keep-alives.md): many leases in one HTTP request, and how a caller gives up a wait.
 - [idempotency-keys](idempotency-keys.md): a retry through any gateway gets the first result, with no handle in the log.
 - [records-in-each-interface](records-in-each-interface.md): idempotency keys on staged commits, whole commits in a stream, and what each interface costs.
 - [holders-against-waiters](holders-against-waiters.md): the cases in which P7 or P8 is still broken, and why.

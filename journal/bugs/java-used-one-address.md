@@ -15,6 +15,6 @@ Without that exception each attempt of a long wait, which ends in silence, would
 - `ChronoUnit.FOREVER` as a wait or a time to retry threw `ArithmeticException`, and the gateway refused a `wait_ms` over a year. With a very long time to retry, an attempt at a hung gateway never ended.
 - `GET waiters` left out `waiters` when there were none.
 
-**What remains.** If an acquire with a wait is interrupted between its grant and the answer, the name stays taken for one TTL. One with no wait stays open, and releases what it gets; a wait must close its connection to leave the queue. The gateway keeps what a keyed request won for its retry, and has no call that cancels a key.
+**What remained,** until [cancellations](../gateway-keep-alives.md#giving-up). If an acquire with a wait is interrupted between its grant and the answer, the name stays taken for one TTL. One with no wait stays open, and releases what it gets; a wait must close its connection to leave the queue. The gateway keeps what a keyed request won for its retry, and has no call that cancels a key.
 
 **Tests.** `EdgesTest`, and `test_a_wait_may_be_endless_and_a_line_may_be_empty`.

@@ -65,6 +65,16 @@ void ClientSocket::move_to(net::UdpSocket other) {
 
 void ClientSocket::seek_working_port(const net::Address& to, const seal::ClientChannel& channel,
                                      Instant now) {
+  const auto make_probe = [&] {
+    Bytes datagram;
+    channel.probe(datagram);
+    return datagram;
+  };
+  seek_working_port(to, make_probe, now);
+}
+
+void ClientSocket::seek_working_port(const net::Address& to, absl::FunctionRef<Bytes()> make_probe,
+                                     Instant now) {
   if (probe_at_ == kNever) probe_at_ = now + patience_;
   try {
     if (spare_ && ::recv(spare_->fd(), nullptr, 0, MSG_DONTWAIT) >= 0) {
@@ -73,19 +83,17 @@ void ClientSocket::seek_working_port(const net::Address& to, const seal::ClientC
       move_to(std::move(*spare_));
     } else if (now >= probe_at_) {
       probe_at_ = now + kProbeInterval;
-      probe(to, channel);
+      probe(to, make_probe());
     }
   } catch (const Error&) {
     spare_.reset();  // No descriptor is to be had. The present port may yet work.
   }
 }
 
-void ClientSocket::probe(const net::Address& to, const seal::ClientChannel& channel) {
+void ClientSocket::probe(const net::Address& to, ByteView datagram) {
   std::vector<net::Address> targets = addresses_of_family(!is_ipv6_);
   probes_other_family_ = !probes_other_family_ && !targets.empty();
   if (!probes_other_family_) targets = {to};
-  Bytes datagram;
-  channel.probe(datagram);
   spare_.emplace(targets.front().any());
   for (const net::Address& target : targets) spare_->send(target, datagram);
 }

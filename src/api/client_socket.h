@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 #include <utility>
@@ -36,6 +38,9 @@ class ClientSocket {
   // docs/internals/protocol.md. Call this before each send, unless the frontends are reached
   // directly.
   void seek_working_port(const net::Address& to, const seal::ClientChannel& channel, Instant now);
+  // The same, where there is no channel to make the probe.
+  void seek_working_port(const net::Address& to, absl::FunctionRef<Bytes()> make_probe,
+                         Instant now);
   void send(const net::Address& to, ByteView datagram);
   void on_datagram(bool has_messages, Instant now);
 
@@ -53,7 +58,7 @@ class ClientSocket {
   static constexpr Duration kRouteLasts = 25s;  // Without a message. Check-ins are more frequent.
 
   [[nodiscard]] std::vector<net::Address> addresses_of_family(bool ipv6) const;
-  void probe(const net::Address& to, const seal::ClientChannel& channel);
+  void probe(const net::Address& to, ByteView datagram);
   void move_to(net::UdpSocket other);
 
   net::Poller& poller_;

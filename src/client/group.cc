@@ -258,7 +258,8 @@ void Group::on_answer(const leases::Result& result, Instant now) {
 // The service has room for the groups of all leases only if those are half full.
 void Group::move_to_earlier_groups() {
   for (const Slot& slot : slots_) {
-    if (!slot.joined || slot.alone) continue;
+    // A move would bring an early join, which must not renew a lease that nobody has asked for.
+    if (!slot.joined || slot.alone || slot.due == kNever) continue;
     Group& earlier = all_.group_with_room(/*for_place=*/false);
     if (&earlier == this) return;
     const Slot moved = slot;

@@ -38,6 +38,10 @@ void serve_gang(Upstream& upstream, const Caller& caller, const leases::ReadGang
 void serve_watch(Upstream& upstream, Caller caller, leases::ReadRange range);
 void serve_write(Upstream& upstream, Caller caller, leases::Relay write,
                  const std::optional<Idempotency>& idempotency);
+// `write` is the acquire or the preemption that was sent with this key.
+void serve_cancel(Upstream& upstream, Caller caller, leases::Relay write,
+                  const Idempotency& idempotency);
+void serve_keep_alive(Upstream& upstream, Caller caller, std::vector<leases::Handle> handles);
 void serve_commit(Upstream& upstream, const Caller& caller, client::CommitRequest request,
                   const std::optional<Idempotency>& idempotency);
 void serve_record_read(Upstream& upstream, const Caller& caller, RecordReading read);

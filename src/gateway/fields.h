@@ -65,10 +65,20 @@ class Fields {
   }
 
   leases::Handle handle(const char* name, bool may_be_saved = false) {
-    const std::optional parsed = Handle::parse(text(name));
-    if (!parsed) invalid("{} must look like 42-0123456789abcdef", name);
-    if (parsed->saved && !may_be_saved) invalid("{}", api::kHandleIsSaved);
-    return api::to_wire(*parsed);
+    return parse_handle(name, text(name), may_be_saved);
+  }
+
+  std::vector<leases::Handle> handles(std::size_t most) {
+    const nlohmann::json texts = take("handles");
+    if (!texts.is_array() || texts.empty() || texts.size() > most ||
+        !std::ranges::all_of(texts, &nlohmann::json::is_string)) {
+      invalid("handles must be an array of 1 to {} strings", most);
+    }
+    std::vector<leases::Handle> all;
+    for (const nlohmann::json& each : texts) {
+      all.push_back(parse_handle("each handle", each.get_ref<const std::string&>(), false));
+    }
+    return all;
   }
 
   // Text, or any bytes under the name with "_base64".
@@ -159,6 +169,13 @@ class Fields {
   }
 
  private:
+  static leases::Handle parse_handle(const char* name, const std::string& text, bool may_be_saved) {
+    const std::optional parsed = Handle::parse(text);
+    if (!parsed) invalid("{} must look like 42-0123456789abcdef", name);
+    if (parsed->saved && !may_be_saved) invalid("{}", api::kHandleIsSaved);
+    return api::to_wire(*parsed);
+  }
+
   nlohmann::json take(const char* name) {
     const auto found = object_.find(name);
     if (found == object_.end()) return {};

@@ -20,9 +20,9 @@ constexpr Duration kReadinessPatience = 500ms;
 
 class Router final : public http::Handler {
  public:
-  Router(const config::Config& config, const client::Settings& settings, TokenFloors& floors,
+  Router(const config::Config& config, const Gateway::Options& options, TokenFloors& floors,
          http::Loop& loop)
-      : upstream_(config, settings, floors, loop) {}
+      : upstream_(config, options.client, floors, loop, options.on_silence) {}
 
   void handle(std::shared_ptr<http::Exchange> exchange) override {
     const http::Request& request = exchange->request();
@@ -98,9 +98,16 @@ class Router final : public http::Handler {
 
   void write(const std::shared_ptr<http::Exchange>& exchange) {
     if (exchange->request().path == kAcquireGangPath) return acquire_gang(exchange);
+    if (exchange->request().path == kKeepAlivePath) return keep_alive(exchange);
     if (method_for_records(exchange->request().path)) return commit(exchange);
     leases::Relay operation = parse_write(exchange->request());
     const std::optional idempotency = idempotency_of(*exchange, operation);
+    if (is_cancellation(exchange->request().path)) {
+      if (!idempotency)
+        throw Refusal{kInvalid, "give the Idempotency-Key of the request to cancel"};
+      return serve_cancel(upstream_, admit(exchange, http::Work::kUpkeep), std::move(operation),
+                          *idempotency);
+    }
     const bool is_upkeep = leases::traits_of(operation.operation).is_upkeep();
     serve_write(upstream_, admit(exchange, is_upkeep ? http::Work::kUpkeep : http::Work::kNew),
                 std::move(operation), idempotency);
@@ -134,12 +141,22 @@ class Router final : public http::Handler {
     throw;
   }
 
+  static void refuse_idempotency_key(const http::Exchange& exchange, std::string_view fields) {
+    if (!exchange.header("Idempotency-Key")) return;
+    throw Refusal{
+        kInvalid,
+        fmt::format("this operation takes no Idempotency-Key; to retry it, send the same {} again",
+                    fields)};
+  }
+
+  void keep_alive(const std::shared_ptr<http::Exchange>& exchange) {
+    refuse_idempotency_key(*exchange, "handles");
+    std::vector handles = parse_keep_alive(exchange->request());
+    serve_keep_alive(upstream_, admit(exchange, http::Work::kUpkeep), std::move(handles));
+  }
+
   void acquire_gang(const std::shared_ptr<http::Exchange>& exchange) {
-    if (exchange->header("Idempotency-Key")) {
-      throw Refusal{
-          kInvalid,
-          "this operation takes no Idempotency-Key; to retry it, send the same names again"};
-    }
+    refuse_idempotency_key(*exchange, "names");
     const Caller caller{exchange, upstream_.admit(*exchange, http::Work::kNew)};
     serve_gang(upstream_, caller, parse_gang(exchange->request()));
   }
@@ -171,9 +188,8 @@ Gateway::Gateway(const config::Config& config, const http::Listen& listen, const
       server_(listen, {.threads = options.threads,
                        .max_connections = max_connections_,
                        .max_header_bytes = 16 << 10}) {
-  server_.start([&](http::Loop& loop) {
-    return std::make_unique<Router>(config, options.client, floors_, loop);
-  });
+  server_.start(
+      [&](http::Loop& loop) { return std::make_unique<Router>(config, options, floors_, loop); });
 }
 
 }  // namespace tidelock::gateway

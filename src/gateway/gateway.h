@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <string>
 
 #include "client/client.h"
@@ -20,6 +21,8 @@ class Gateway {
     std::size_t threads = 2;
     std::size_t max_connections = 20'000;  // Fewer if the process may not open so many files.
     client::Settings client;
+    // Any thread calls this once when no frontend answers it, with the addresses and what is wrong.
+    std::function<void(const std::string&)> on_silence;
   };
 
   // Serves on its own threads, and raises the process's limit on open files. Throws Error.

@@ -52,6 +52,18 @@ paths:
           headers: {Idempotent-Replayed: {$ref: '#/components/headers/IdempotentReplayed'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Renewal'}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/keep-alive:
+    post:
+      operationId: keepAlive
+      summary: Renew many leases, each for the TTL that it was granted with
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/KeepAliveRequest'}}}
+      responses:
+        '200':
+          description: Some of the leases may not have been kept.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Kept'}}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/release:
     post:
       operationId: release
@@ -208,6 +220,32 @@ paths:
           description: Done.
           headers: {Idempotent-Replayed: {$ref: '#/components/headers/IdempotentReplayed'}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Grant'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/cancel-acquire:
+    post:
+      operationId: cancelAcquire
+      summary: Give up whatever the acquire with this key and body has won, or may yet win
+      parameters: [$ref: '#/components/parameters/IdempotencyKey']
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AcquireRequest'}}}
+      responses:
+        '200':
+          description: It has no lease and no place in line, and never will. The key is required.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Released'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/cancel-preempt:
+    post:
+      operationId: cancelPreempt
+      summary: Give up whatever the preempt with this key and body has won, or may yet win
+      parameters: [$ref: '#/components/parameters/IdempotencyKey']
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/PreemptRequest'}}}
+      responses:
+        '200':
+          description: It has no lease and no place in line, and never will. The key is required.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Released'}}}
         default: {$ref: '#/components/responses/Failure'}
   /v1/get:
     get:
@@ -571,6 +609,24 @@ components:
         ttl_ms: {type: integer, format: int64, description: 'By default, the TTL that was granted.'}
         if_held_name: {$ref: '#/components/schemas/IfHeldName'}
         if_held_token: {$ref: '#/components/schemas/Decimal'}
+
+    KeepAliveRequest:
+      type: object
+      additionalProperties: false
+      required: [handles]
+      properties:
+        handles: {type: array, minItems: 1, maxItems: 256, items: {$ref: '#/components/schemas/Handle'}}
+
+    Kept:
+      type: object
+      required: [kept]
+      properties:
+        kept:
+          type: array
+          items: {type: boolean}
+          description: >-
+            For each handle, in order. If true, the lease is safe for 99% of its `ttl_ms`, less 1 ms,
+            from this request's send. If false, `renew` it: that either works or says why not.
 
     HandleRequest:
       type: object

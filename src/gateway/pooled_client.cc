@@ -4,6 +4,7 @@
 
 #include "config/endpoints.h"
 #include "gateway/responses.h"
+#include "net/clock.h"
 #include "net/entropy.h"
 
 namespace tidelock::gateway {
@@ -84,11 +85,12 @@ std::size_t PooledClient::rank(Instant now) const {
   return has_open_batch ? 0 : kIdleRank + calls;
 }
 
-void PooledClient::receive(const nopaxos::Endpoint& from, ByteView datagram, Instant now) {
-  sealed_.receive(from, datagram, now);
+bool PooledClient::receive(const nopaxos::Endpoint& from, ByteView datagram, Instant now) {
+  const bool has_messages = sealed_.receive(from, datagram, now);
   shared_.socket.share_news(connection().frontends());
   if (is_connected()) party_.leave_group();
   due_.set(now);
+  return has_messages;
 }
 
 void PooledClient::set_known_frontends(client::KnownFrontends known, Instant now) {
@@ -103,7 +105,12 @@ void PooledClient::send(const nopaxos::Endpoint& to, ByteView datagram) {
     shared_.owners.erase(ids_.front());
     ids_.pop_front();
   }
-  shared_.socket.socket().send(config::address_of(to), datagram);
+  if (shared_.unanswered_since == kNever) shared_.unanswered_since = net::now();
+  const net::Address address = config::address_of(to);
+  if (!connection().frontends().has_route()) {
+    shared_.socket.seek_working_port(address, sealed_.channel(), net::now());
+  }
+  shared_.socket.send(address, datagram);
 }
 
 void PooledClient::advance(Instant now) {

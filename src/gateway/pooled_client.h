@@ -16,8 +16,9 @@ class PooledClient;
 
 // A frontend's datagram repeats the id of one that it was sent, which tells whose it is.
 struct SharedSocket {
-  const api::ClientSocket& socket;
+  api::ClientSocket& socket;
   absl::flat_hash_map<std::uint64_t, PooledClient*> owners;
+  Instant unanswered_since = kNever;  // The first send after the last datagram that came.
 };
 
 // A connection to the cluster and an identity there, which carry the calls of many callers.
@@ -40,7 +41,8 @@ class PooledClient final : private client::Link {
   void enrol(Instant now);
   [[nodiscard]] Refusal explain(const client::Reply& reply) const;  // For one that is not done.
 
-  void receive(const nopaxos::Endpoint& from, ByteView datagram, Instant now);
+  // Returns whether the datagram had messages.
+  bool receive(const nopaxos::Endpoint& from, ByteView datagram, Instant now);
   void set_known_frontends(client::KnownFrontends known, Instant now);
 
   // The lower, the sooner a new call would leave.

@@ -22,7 +22,7 @@ class Reachability {
   }
 
   // Frontends ration their rejections. So one is asked at first, and more after a silence.
-  void probe(const api::ClientSocket& socket, Instant now) {
+  void probe(api::ClientSocket& socket, Instant now) {
     if (now < probed_at_ + kProbeInterval) return;
     probed_at_ = now;
     const client::KnownFrontends known = socket.frontends();
@@ -32,8 +32,10 @@ class Reachability {
     const seal::Hello probe = seal::probe_with(id_);
     const std::size_t count = std::min(fan_out_, frontends.size());
     for (std::size_t i = 0; i < count; ++i) {
-      socket.socket().send(config::address_of(frontends[next_++ % frontends.size()]),
-                           seal::bytes_of(probe));
+      const net::Address to = config::address_of(frontends[next_++ % frontends.size()]);
+      socket.seek_working_port(
+          to, [&] { return Bytes(seal::bytes_of(probe)); }, now);
+      socket.send(to, seal::bytes_of(probe));
     }
     fan_out_ = 2 * count + 1;
   }

@@ -18,16 +18,27 @@ struct Route {
   Parsed (*parse)(Fields&);
 };
 
+constexpr std::string_view kCancelAcquire = "/v1/cancel-acquire";
+constexpr std::string_view kCancelPreempt = "/v1/cancel-preempt";
+
 using Posted = leases::LeaseOperation;
+
+Posted acquire_in(Fields& in) {
+  return leases::Acquire{in.text("name"), {}, in.terms(), in.wait()};
+}
+
+Posted preempt_in(Fields& in) {
+  return leases::Preempt{{in.text("name"), {}, in.terms(), in.wait(leases::Limits{}.max_wait)},
+                         in.victim()};
+}
+
 constexpr auto kWrites = std::to_array<Route<Posted>>({
     {"/v1/renew",
      [](Fields& in) -> Posted {
        return leases::Renew{in.handle("handle"), in.millis("ttl_ms", {})};
      }},
-    {"/v1/acquire",
-     [](Fields& in) -> Posted {
-       return leases::Acquire{in.text("name"), {}, in.terms(), in.wait()};
-     }},
+    {"/v1/acquire", acquire_in},
+    {kCancelAcquire, acquire_in},
     {"/v1/release", [](Fields& in) -> Posted { return leases::Release{in.handle("handle")}; }},
     {"/v1/acquire-all",
      [](Fields& in) -> Posted {
@@ -54,11 +65,8 @@ constexpr auto kWrites = std::to_array<Route<Posted>>({
        return leases::Cordon{in.text("name"), in.optional_text("reason").value_or("")};
      }},
     {"/v1/uncordon", [](Fields& in) -> Posted { return leases::Uncordon{in.text("name")}; }},
-    {"/v1/preempt",
-     [](Fields& in) -> Posted {
-       return leases::Preempt{{in.text("name"), {}, in.terms(), in.wait(leases::Limits{}.max_wait)},
-                              in.victim()};
-     }},
+    {"/v1/preempt", preempt_in},
+    {kCancelPreempt, preempt_in},
 });
 
 constexpr auto kReads = std::to_array<Route<leases::Request>>({
@@ -106,9 +114,15 @@ void require_valid(const auto& parsed, const Fields& rest) {
 }  // namespace
 
 const std::string_view kAcquireGangPath = "/v1/acquire-gang";
+const std::string_view kKeepAlivePath = "/v1/keep-alive";
+
+bool is_cancellation(std::string_view path) {
+  return path == kCancelAcquire || path == kCancelPreempt;
+}
 
 std::optional<std::string_view> method_for(std::string_view path) {
-  if (route_in(kWrites, path) != nullptr || path == kAcquireGangPath) return "POST";
+  if (route_in(kWrites, path) != nullptr || path == kAcquireGangPath || path == kKeepAlivePath)
+    return "POST";
   if (route_in(kReads, path) != nullptr) return "GET";
   return method_for_records(path);
 }
@@ -119,6 +133,13 @@ leases::Relay parse_write(const http::Request& request) {
       route_in(kWrites, request.path)->parse(fields), {}, fields.condition(), request.peer};
   require_valid(write, fields);
   return std::get<leases::Relay>(std::move(write));
+}
+
+std::vector<leases::Handle> parse_keep_alive(const http::Request& request) {
+  Fields fields = fields_of_post(request);
+  std::vector handles = fields.handles(leases::kSeats);
+  fields.require_no_more();
+  return handles;
 }
 
 client::GangRequest parse_gang(const http::Request& request) {

@@ -219,6 +219,10 @@ Refusal refusal_for(leases::KeyRefused refused) {
 
 http::Response response_for(const Refusal& refusal) { return error_response(refusal); }
 
+http::Response kept_response(const std::vector<bool>& kept) {
+  return json_response({{"kept", kept}});
+}
+
 http::Response waiters_response(const leases::Inspected& inspected) {
   Json json = name_json(api::to_public(inspected));
   json.emplace("waiters", Json::array());  // Unless it has some.

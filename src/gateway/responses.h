@@ -18,6 +18,7 @@ namespace tidelock::gateway {
 [[nodiscard]] http::Response response_for(const Gang& gang);
 [[nodiscard]] http::Response response_for(const leases::Record& record);
 [[nodiscard]] http::Response response_for(const client::RecordList& list);
+[[nodiscard]] http::Response kept_response(const std::vector<bool>& kept);
 [[nodiscard]] http::Response waiters_response(const leases::Inspected& inspected);
 
 // `won` has the handles that the result grants. The write was first sent no sooner than `waited`

@@ -18,13 +18,19 @@ constexpr Rate kNewKeys{.per_second = 400, .burst = 1000};
 constexpr Duration kPoolLasts = 10min;  // By then the cluster has evicted its clients.
 constexpr Duration kPoolSweepInterval = 1s;
 constexpr Duration kLongestUnread = 250us;
+constexpr Duration kSilenceIsReportedAfter = 2s;
 constexpr Duration kLossCheckInterval = 200ms;
 
 }  // namespace
 
 Upstream::Upstream(const config::Config& config, const client::Settings& settings,
-                   TokenFloors& floors, http::Loop& loop)
-    : loop_(loop), floors_(floors), settings_(settings), socket_(config, {}, poller_, waker_) {
+                   TokenFloors& floors, http::Loop& loop,
+                   std::function<void(const std::string&)> on_silence)
+    : loop_(loop),
+      floors_(floors),
+      settings_(settings),
+      socket_(config, {}, poller_, waker_),
+      on_silence_(std::move(on_silence)) {
   poller_.watch(waker_.fd());
   loop_.watch(poller_.fd(), [this] { receive(); });
   sweeper_.set(net::now());
@@ -32,7 +38,10 @@ Upstream::Upstream(const config::Config& config, const client::Settings& setting
 
 // A call in progress holds its pool, and a client of that pool holds the call.
 Upstream::~Upstream() {
-  for (const auto& [bearer, pool] : pools_) pool->clients.clear();
+  for (const auto& [bearer, pool] : pools_) {
+    pool->kept.clear();
+    pool->clients.clear();
+  }
 }
 
 // Keys that no frontend has welcomed cost nothing to make, so together they have one share. A good
@@ -127,6 +136,7 @@ PooledClient& Upstream::add_client(Pool& pool) {
 
 bool Upstream::reaches_cluster(Instant now) {
   if (reachability_.is_reachable(now)) return true;
+  shared_.unanswered_since = std::min(shared_.unanswered_since, now);
   reachability_.probe(socket_, now);
   return false;
 }
@@ -148,11 +158,15 @@ void Upstream::receive() {
   for (const net::Datagram& datagram : datagrams) {
     const std::optional prefix = seal::peek_prefix(datagram.bytes);
     if (!prefix) continue;
-    if (prefix->id == reachability_.probe_id()) reachability_.hear(now);
     const auto owner = shared_.owners.find(std::uint64_t{prefix->id});
-    if (owner == shared_.owners.end()) continue;
+    const bool is_owned = owner != shared_.owners.end();
+    if (!is_owned && prefix->id != reachability_.probe_id()) continue;
     reachability_.hear(now);
-    owner->second->receive(config::endpoint_of(datagram.peer), datagram.bytes, now);
+    shared_.unanswered_since = kNever;
+    has_reported_silence_ = false;
+    socket_.on_datagram(
+        is_owned && owner->second->receive(config::endpoint_of(datagram.peer), datagram.bytes, now),
+        now);
   }
   if (datagrams.empty()) waker_.clear();
   if (socket_.poll()) spread_frontends(now);
@@ -201,8 +215,21 @@ void Upstream::forget_unused_pools(Instant now) {
     return entry.second.use_count() == 1 &&
            (!pool.clients.front().is_connected() || pool.used_at < oldest_kept);
   });
-  spread_frontends(now);
+  for (const auto& [bearer, pool] : pools_) pool->kept.forget_unused(now);
+  review_frontends(now);
   sweeper_.set(now + kPoolSweepInterval);
+}
+
+// One client with a route keeps the whole process informed, so the names are then seldom looked up.
+void Upstream::review_frontends(Instant now) {
+  spread_frontends(now);
+  const bool is_silent = shared_.unanswered_since < now - kPoolSweepInterval;
+  const auto has_route = [](const auto& entry) {
+    return entry.second->clients.front().connection().frontends().has_route();
+  };
+  socket_.note_route(!is_silent && std::ranges::any_of(pools_, has_route), now);
+  if (shared_.unanswered_since > now - kSilenceIsReportedAfter || !on_silence_) return;
+  if (!std::exchange(has_reported_silence_, true)) on_silence_(socket_.describe());
 }
 
 }  // namespace tidelock::gateway

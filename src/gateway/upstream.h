@@ -12,6 +12,7 @@
 
 #include "api/client_socket.h"
 #include "base/shared_rate.h"
+#include "gateway/kept_leases.h"
 #include "gateway/pooled_client.h"
 #include "gateway/reachability.h"
 #include "gateway/token_floor.h"
@@ -26,13 +27,14 @@ struct Pool {
   std::shared_ptr<http::Party> party;
   std::shared_ptr<TokenFloor> floor;
   std::list<PooledClient> clients;  // It only grows.
+  KeptLeases kept;                  // In the seats of the first client.
   Instant used_at;
 };
 
 class Upstream {
  public:
   Upstream(const config::Config& config, const client::Settings& settings, TokenFloors& floors,
-           http::Loop& loop);
+           http::Loop& loop, std::function<void(const std::string&)> on_silence);
   ~Upstream();
 
   // The pool for the request's key, which only the cluster can verify. Throws Refusal if the
@@ -46,6 +48,8 @@ class Upstream {
   // ends, as all do at `accept-loss` and `restore`.
   void note_loss(const std::shared_ptr<Pool>& pool, PooledClient& witness,
                  leases::ClientId identity);
+
+  [[nodiscard]] Duration retry_for() const { return settings_.retry_for; }
 
   // If not, this probes, and may be true a moment later.
   [[nodiscard]] bool reaches_cluster(Instant now);
@@ -62,6 +66,7 @@ class Upstream {
   void wake();
   void step();
   void forget_unused_pools(Instant now);
+  void review_frontends(Instant now);
   void grow(Pool& pool, Instant now);
   PooledClient& add_client(Pool& pool);
 
@@ -74,6 +79,8 @@ class Upstream {
   net::Poller poller_;
   api::ClientSocket socket_;
 
+  std::function<void(const std::string&)> on_silence_;
+  bool has_reported_silence_ = false;
   Reachability reachability_;
   SharedSocket shared_{socket_};
   client::Schedule schedule_;

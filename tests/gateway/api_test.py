@@ -60,6 +60,11 @@ class Operations(WithGateway):
             self.assertEqual(call("renew", handle=adopted["handle"])["code"], "revoked")
             must("release", handle=adopted["handle"])
             must("release", handle=preemptor.result()["handle"])
+            asked |= {"if_held_name": "leader", "if_held_token": term}
+            must("cancel-preempt", new_key(), **asked)
+            del asked["token"]
+            must("acquire", key := new_key(), **asked)
+            must("cancel-acquire", key, **asked)
 
         self.assertTrue(led("cordon", name="s/1", reason="fan")["changed"])
         busy = call("acquire", name="s/1")["busy"]
@@ -111,6 +116,7 @@ class Operations(WithGateway):
         self.assertEqual(busy["busy"]["holders"][0]["value"], 'é"\n')
         renewed = must("renew", handle=lease["handle"], ttl_ms=100_000)
         self.assertEqual(renewed["safe_for_ms"], 98_999)
+        self.assertEqual(must("keep-alive", handles=[lease["handle"]])["kept"], [True])
         self.must("renew", lease["handle"])  # A handle works from any client.
 
         for value in ({"value": "v"}, {"value_base64": "/w=="}):

@@ -41,6 +41,9 @@ struct ServeGateway {
       if (timeout < 1ms || timeout > 1h) throw Error("--timeout must be from 1ms to 1h");
       gateway::Gateway::Options settings = chosen;
       settings.client.retry_for = settings.client.resolve_for = timeout;
+      settings.on_silence = [](const std::string& frontends) {
+        server::log::warn("no frontend answers", {{"at", frontends}});
+      };
       config::Config config = config::load_for_client(options.config_file);
       config.client_zone = zone;
       gateway::Gateway gateway(config, listen.resolve(config), settings);

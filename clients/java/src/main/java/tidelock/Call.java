@@ -139,6 +139,9 @@ final class Call {
         T answer = retryUntil(end, () -> sendOrRecall(path, fields, key, type));
         effect = Effect.DONE;
         return answer;
+      } catch (InterruptedException interrupt) {
+        cancel(path, fields, key);
+        throw interrupt;
       } catch (TidelockException failure) {
         if (failure.is("condition_failed") && !Objects.equals(sentUnder, condition)) {
           setKey(null); // The earlier call's step has not run, and never will.
@@ -157,11 +160,21 @@ final class Call {
         boolean mayAskAnew =
             neverRan || isReversible(path) && (lostItsPlace || failure.is(KEY_TOO_OLD));
         if (!mayAskAnew || end.left().isNegative()) {
+          if (failure.is("unavailable")) {
+            cancel(path, fields, key);
+          }
           throw exit(failure);
         }
       }
       Thread.sleep(MAX_BACKOFF_MS);
       fields.replace("wait_ms", waitLeftMs());
+    }
+  }
+
+  /** Nobody will ask again for what this request may have won, or may yet win. */
+  private void cancel(String path, Map<String, ?> fields, Unclaimed.Key key) {
+    if (attempts > 0 && (path.equals("acquire") || path.equals("preempt"))) {
+      gateway.begin(post("cancel-" + path, fields, key)).closeAfter(gateway.retryFor);
     }
   }
 
@@ -202,8 +215,7 @@ final class Call {
       return gateway.sendUrgent(request, Duration.ZERO, () -> attempts++, type);
     }
     if (wait.isZero()) {
-      return isReversible(path) ? gateway.sendAcquire(request, type)
-                                : gateway.send(request, gateway.attemptTimeout, type);
+      return gateway.send(request, gateway.attemptTimeout, type);
     }
     Duration inLine = Collections.min(List.of(wait, gateway.attemptTimeout.multipliedBy(2)));
     return gateway.sendWait(request, gateway.attemptTimeout.plus(inLine), type);

@@ -141,6 +141,11 @@ public final class Client {
     return new Watch(gateway, prefix, after);
   }
 
+  /** The records of a space that an operator has added. Its writes have this view's condition. */
+  public Space space(String name) {
+    return new Space(gateway, name, condition);
+  }
+
   private static Map<String, Object> claim(String name, Terms terms) {
     return new HashMap<>(Map.of("name", name, "ttl_ms", terms.ttl().toMillis(), "wait_ms",
         terms.maxWait().toMillis(), "limit", terms.limit(), "value", terms.value()));

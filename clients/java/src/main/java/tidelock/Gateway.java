@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +34,7 @@ final class Gateway {
 
   /** A lease or a ticket runs out while one of these is delayed. */
   static final Set<String> URGENT =
-      Set.of("renew", "release", "transfer", "redeem", "hand-off", "adopt");
+      Set.of("renew", "keep-alive", "release", "transfer", "redeem", "hand-off", "adopt");
 
   /** However long a call may retry, it leaves a gateway that has hung. */
   private static final Duration LONGEST_ATTEMPT = Duration.ofSeconds(30);
@@ -54,6 +55,7 @@ final class Gateway {
   /** When the latest renewal that has succeeded was sent, by System.nanoTime. */
   final AtomicLong latestRenewal = new AtomicLong(System.nanoTime());
   final Unclaimed unclaimed = new Unclaimed();
+  final Set<RenewalGroup> groupsWithRoom = new LinkedHashSet<>(); // For the urgent loop only.
   private final String base;
 
   Gateway(URI url, Path keyFile, HttpClient.Builder http, Duration retryFor) throws IOException {
@@ -100,27 +102,6 @@ final class Gateway {
   <T> T send(HttpRequest.Builder request, Duration timeout, Class<T> type)
       throws TidelockException, InterruptedException {
     return await(begin(request), timeout, type);
-  }
-
-  /** As send(). If the caller leaves before the answer, any grant in that is given back. */
-  <T> T sendAcquire(HttpRequest.Builder request, Class<T> type)
-      throws TidelockException, InterruptedException {
-    Transport.Exchange<String> exchange = begin(request);
-    try {
-      return awaitOpen(exchange, attemptTimeout, type);
-    } catch (TidelockException failure) {
-      exchange.close();
-      throw failure;
-    } catch (InterruptedException interrupt) {
-      exchange.closeAfter(retryFor);
-      exchange.answer.thenAccept(answer -> {
-        if (answer.status() == 200) {
-          String handle = JSON.fromJson(answer.body(), Lease.Grant.class).handle();
-          sendUnawaited("release", Map.of("handle", handle));
-        }
-      });
-      throw interrupt;
-    }
   }
 
   <T> T sendWait(HttpRequest.Builder request, Duration timeout, Class<T> type)
@@ -172,13 +153,6 @@ final class Gateway {
   private <T> T await(Transport.Exchange<String> exchange, Duration timeout, Class<T> type)
       throws TidelockException, InterruptedException {
     try (exchange) {
-      return awaitOpen(exchange, timeout, type);
-    }
-  }
-
-  private <T> T awaitOpen(Transport.Exchange<String> exchange, Duration timeout, Class<T> type)
-      throws TidelockException, InterruptedException {
-    try {
       // Otherwise each request in a long queue would begin just in time to be cut off.
       exchange.turn.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
       return decode(

@@ -263,7 +263,7 @@ public final class Lease implements AutoCloseable {
     return sent.plus(Duration.ofMillis(safeForMs).multipliedBy(9).dividedBy(10));
   }
 
-  private static void log(Exception failure) {
+  static void log(Exception failure) {
     System.getLogger("tidelock")
         .log(System.Logger.Level.DEBUG, "a call for a lease failed", failure);
   }

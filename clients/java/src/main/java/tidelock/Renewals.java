@@ -6,22 +6,25 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Renews one lease. A renewal has no idempotency key, so each counts from its own send. None waits
- * for the one before, whose gateway or connection may have hung.
+ * Renews one lease, usually with others of its {@link RenewalGroup}. A renewal has no idempotency
+ * key, so each counts from its own send. None waits for the one before, whose gateway or connection
+ * may have hung.
  */
 final class Renewals {
   private static final int TICKS_PER_TTL = 32;
 
   private record Renewal(long safeForMs) {}
 
+  final Map<String, String> handle;
   private final Gateway gateway;
   private final Lease lease;
-  private final Map<String, String> handle;
   private final Duration ttl;
   private final Runnable sendIfDue = this::sendIfDue;
   private Future<?> ticks;
   private volatile boolean stopped;
-  // Only the transport's loop uses these two.
+  // Only the transport's loop uses these four.
+  private RenewalGroup group;
+  private boolean goesAlone; // A keep-alive has not kept it, and no renewal has succeeded since.
   private Transport.Exchange<String> latest;
   private Transport.Exchange<String> patient;
 
@@ -44,6 +47,12 @@ final class Renewals {
     stopped = true;
     if (ticks != null) {
       ticks.cancel(false);
+      gateway.urgent.loop.execute(() -> {
+        if (group != null) {
+          group.remove(this);
+        }
+      });
+      ticks = null;
     }
   }
 
@@ -52,8 +61,10 @@ final class Renewals {
       Deadline sent = Deadline.now();
       try {
         onRenewed(sent,
-            gateway.sendUrgent(
-                gateway.post("renew", handle), ttl.dividedBy(8), call::noteCopy, Renewal.class));
+            gateway
+                .sendUrgent(
+                    gateway.post("renew", handle), ttl.dividedBy(8), call::noteCopy, Renewal.class)
+                .safeForMs());
         return null;
       } catch (TidelockException failure) {
         lease.onRenewalFailed(failure);
@@ -62,8 +73,43 @@ final class Renewals {
     });
   }
 
+  /** One that would soon be due goes along too, so a group's leases fall due together. */
+  boolean ridesAlong() {
+    boolean isOpen = latest != null && !latest.answer.isDone();
+    return !stopped && !goesAlone
+        && (isDue() || !isOpen && lease.safeFor().toNanos() < ttl.toNanos() / 6 * 5);
+  }
+
+  /** Returns how long this lease has a use for the answer. */
+  Duration noteSent(Transport.Exchange<String> exchange) {
+    if (latest != null && !latest.answer.isDone() && latestIsOld()) {
+      latest.reportSilence();
+    }
+    latest = exchange;
+    // One open renewal waits for as long as a slow answer is of use. The rest free their sockets.
+    if (patient == null || patient.answer.isDone()) {
+      patient = exchange;
+    }
+    return patient == exchange ? ttl : ttl.dividedBy(4);
+  }
+
+  void onKept(Deadline sent) {
+    onRenewed(sent, ttl.toMillis() * 99 / 100 - 1);
+  }
+
+  /** Only a renewal of its own tells why. */
+  void onNotKept() {
+    if (!goesAlone) {
+      goesAlone = true;
+      gateway.urgent.inTurn(this::sendAlone);
+    }
+  }
+
   private void tick() {
     try {
+      if (group == null && !stopped) {
+        group = RenewalGroup.seat(gateway, this);
+      }
       if (isDue()) {
         gateway.urgent.inTurn(sendIfDue);
       }
@@ -92,28 +138,33 @@ final class Renewals {
     if (stopped || !isDue()) {
       return;
     }
-    if (latest != null && !latest.answer.isDone() && latestIsOld()) {
-      latest.reportSilence();
+    if (goesAlone) {
+      sendAlone();
+    } else {
+      group.send();
+    }
+  }
+
+  private void sendAlone() {
+    if (stopped) {
+      return;
     }
     Transport.Exchange<String> exchange =
         gateway.urgent.beginRenewal(gateway.post("renew", handle).build());
-    latest = exchange;
-    // One open renewal waits for as long as a slow answer is of use. The rest free their sockets.
-    if (patient == null || patient.answer.isDone()) {
-      patient = exchange;
-    }
-    exchange.closeAfter(patient == exchange ? ttl : ttl.dividedBy(4));
-    exchange.answer.thenAccept(answer -> {
+    exchange.closeAfter(noteSent(exchange));
+    exchange.answer.thenAcceptAsync(answer -> {
       try {
-        onRenewed(exchange.began, gateway.decode(exchange.request, answer, Renewal.class));
+        onRenewed(
+            exchange.began, gateway.decode(exchange.request, answer, Renewal.class).safeForMs());
+        goesAlone = false;
       } catch (TidelockException failure) {
         lease.onRenewalFailed(failure);
       }
-    });
+    }, gateway.urgent.loop);
   }
 
-  private void onRenewed(Deadline sent, Renewal renewal) {
-    lease.onRenewed(sent, renewal.safeForMs());
+  private void onRenewed(Deadline sent, long safeForMs) {
+    lease.onRenewed(sent, safeForMs);
     gateway.latestRenewal.accumulateAndGet(sent.nanos(), (a, b) -> a - b > 0 ? a : b);
   }
 }

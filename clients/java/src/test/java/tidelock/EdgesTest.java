@@ -2,6 +2,7 @@ package tidelock;
 
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
+import static org.junit.Assert.assertTrue;
 import static tidelock.ClientTest.KEY;
 import static tidelock.ClientTest.LONG;
 import static tidelock.ClientTest.URL;
@@ -10,6 +11,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.Rule;
@@ -63,6 +65,56 @@ public final class EdgesTest {
       }
       caller.interrupt();
       rival.acquire("edges/late", LONG.waiting(Duration.ofSeconds(30))).close();
+    }
+  }
+
+  @Test
+  public void aWaitThatIsInterruptedAfterItsGrantGivesTheNameBack() throws Exception {
+    try (Wire wire = new Wire(URL)) {
+      Client rival = new Client(URL, KEY);
+      Lease first = rival.acquire("edges/turn", LONG);
+      Client slow = new Client(wire.url(), KEY, HttpClient.newBuilder(), FOREVER);
+      wire.answerDelayMs = 3000;
+      Thread caller = new Thread(new FutureTask<>(() -> {
+        slow.acquire("edges/turn", LONG.waiting(FOREVER)).close(); // If the interrupt is too late.
+        return null;
+      }));
+      caller.start();
+      while (rival.get("edges/turn").waiterCount() == 0) {
+        Thread.sleep(10);
+      }
+      first.release();
+      while (caller.isAlive() && rival.get("edges/turn").holderCount() == 0) {
+        Thread.sleep(10);
+      }
+      caller.interrupt();
+      rival.acquire("edges/turn", LONG.waiting(Duration.ofSeconds(30))).close();
+    }
+  }
+
+  @Test
+  public void manyLeasesShareRequestsButNotAFate() throws Exception {
+    try (Wire wire = new Wire(URL)) {
+      Client client = new Client(wire.url(), KEY);
+      List<Lease> leases = new ArrayList<>();
+      for (int i = 0; i < 300; i++) {
+        leases.add(client.acquire("edges/many/" + i, Terms.ofTtl(Duration.ofSeconds(9))));
+      }
+      client.revoke("edges/many/7");
+      Lease revoked = leases.remove(7);
+      revoked.inDoubt().get();
+      assertTrue("the doubt came from the answer, and not from the clock",
+          revoked.safeFor().toMillis() > 9000 / 4 + 100);
+      while (revoked.safe()) {
+        Thread.sleep(10);
+      }
+      SilenceTest.awaitRenewalWhileSafe(leases.get(298));
+      assertTrue(leases.stream().allMatch(Lease::safe));
+      assertEquals(299,
+          client.list("edges/many/").stream().filter(name -> !name.name().endsWith("/7")).count());
+      assertTrue(wire.keepAlives + " and " + wire.singleRenewals,
+          wire.keepAlives.get() + wire.singleRenewals.get() < 150); // One each would be 900.
+      leases.forEach(Lease::close);
     }
   }
 

@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Relays TCP to a gateway. A connection that it silences stays open, and passes nothing on. */
 final class Wire implements AutoCloseable {
   final AtomicInteger renewalsToSilence = new AtomicInteger();
+  final AtomicInteger keepAlives = new AtomicInteger();
+  final AtomicInteger singleRenewals = new AtomicInteger();
   volatile boolean losesTransfers;
   /** A request whose Host header does not begin with this gets no answer. */
   volatile String routedHost = "";
@@ -70,9 +72,14 @@ final class Wire implements AutoCloseable {
       byte[] bytes = new byte[1 << 16];
       for (int size; (size = in.read(bytes)) > 0;) {
         String text = new String(bytes, 0, size, ISO_8859_1);
+        boolean isKeepAlive = text.startsWith("POST /v1/keep-alive");
+        boolean isRenewal = isKeepAlive || text.startsWith("POST /v1/renew");
+        if (isRenewal) {
+          (isKeepAlive ? keepAlives : singleRenewals).incrementAndGet();
+        }
         if (silent.contains(near) || text.startsWith("POST /v1/transfer") && losesTransfers
             || text.contains("\nHost: ") && !text.contains("\nHost: " + routedHost)
-            || text.startsWith("POST /v1/renew") && spend(renewalsToSilence)) {
+            || isRenewal && spend(renewalsToSilence)) {
           silent.add(near);
           continue;
         }

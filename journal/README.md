@@ -77,6 +77,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [staged-replica](staged-replica.md): execution as a stage of its own, on a thread only when the loop falls behind.
 - [large-states](large-states.md): snapshots, the journal, catch-up and a replica's memory at ten million leases.
 - [client-retries](client-retries.md): when to send a call again, which sets p99 under loss.
+- [an-idle-clients-dead-frontend](an-idle-clients-dead-frontend.md): the second copy goes to the next frontend, and the client stays.
 - [busy-connections](busy-connections.md): asking for a lost datagram, lanes, and a pace for copies.
 - [one-client](one-client.md): where a lone request's millisecond goes.
 - [hot-locks](hot-locks.md): ten thousand waiters, and what their polls cost.
@@ -92,6 +93,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [a-million-on-separate-machines](a-million-on-separate-machines.md): the second target on virtual machines in three zones, with a lost zone, a power cut and an upgrade.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size beside its limit, thread by thread, and with a lost zone.
 - [lanes](lanes.md): execution on several cores, with results that depend on the log alone.
+- [a-cheaper-router](a-cheaper-router.md): a fifth off the router, and why fetching for many slots at once gains nothing.
 - [cheaper-requests](cheaper-requests.md): what a fleet's mix costs the execution thread; refusals on the short path, and seats that are fetched for a whole batch.
 - [cluster-version-4](cluster-version-4.md): what version 4 changes: compact batches, results by place, and the MTU.
 

@@ -18,7 +18,9 @@ The seats are a cache. Any gateway can take any request, and then pays for the j
 Three rules keep the promises:
 
 - **Only a keep-alive that was first sent after the request arrived counts.** One that was already out may have run before the caller read its clock.
-- **A seat is found by token and secret.** The cluster checks the secret only at a join.
+- **A token has one seat, for the last secret that was shown, and none while it is being adopted.** The cluster checks the secret only at a join.
+  At first each pair of token and secret had a seat. But the cluster tells an adopter from the earlier holder by their clients, and a gateway's callers share one. So a spent handle was still told `kept`, which a reader found.
+  After an adoption whose outcome is unknown, that thread answers `false` for the token, and its holder renews it singly.
 - **A seat that is not due never moves.** A move to an earlier group makes it fresh, and 48 fresh seats join early, which would have renewed leases that nobody had asked for. That was found by reading, before it ran.
 
 The gateway does not ask why a lease was not kept, since one slow `Renew` would hold back the answer for the other 255. It tries a second keep-alive, for a seat or an identity that the cluster has forgotten, and then leaves the question to the caller.

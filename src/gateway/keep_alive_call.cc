@@ -29,9 +29,9 @@ class KeepAliveCall : public std::enable_shared_from_this<KeepAliveCall> {
 
   void ask_for_the_rest(Instant now) {
     ++rounds_;
+    awaited_ = std::ranges::count(kept_, false);  // Some may be told at once.
     for (std::size_t index = 0; index < handles_.size(); ++index) {
       if (kept_[index]) continue;
-      ++awaited_;
       const auto tell = [self = shared_from_this(), index](bool kept, const auto* denial) {
         self->on_told(index, kept, denial);
       };

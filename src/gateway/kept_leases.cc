@@ -28,19 +28,18 @@ class KeptLeases::Seated final : private client::Occupant {
     asked_at = now;
   }
 
+  [[nodiscard]] leases::Handle handle() const override { return handle_; }
+
   std::vector<Ask> asks;
   Instant asked_at;
 
  private:
-  [[nodiscard]] Key key() const { return {handle_.token, handle_.secret.value}; }
-  [[nodiscard]] leases::Handle handle() const override { return handle_; }
-
   // The group would ask again by itself after a denial. Here that is for the holder to do.
   client::ReplyHandler on_due(Instant /*due*/, Instant /*now*/) override {
-    return [&all = all_, key = key()](const client::Reply& reply) {
+    return [&all = all_, token = handle_.token](const client::Reply& reply) {
       if (reply.outcome != client::Outcome::kDone || reply.as<leases::Renewed>() != nullptr) return;
       const bool is_denied = reply.failed_as(leases::Failed::Reason::kDenied);
-      all.drop(key, is_denied ? reply.as<leases::Failed>() : nullptr);
+      all.drop(token, is_denied ? reply.as<leases::Failed>() : nullptr);
     };
   }
 
@@ -57,7 +56,7 @@ class KeptLeases::Seated final : private client::Occupant {
   }
 
   void keep_alone(Instant /*now*/, client::ReplyHandler /*tell*/) override {
-    all_.drop(key(), nullptr);
+    all_.drop(handle_.token, nullptr);
   }
 
   KeptLeases& all_;
@@ -68,22 +67,32 @@ KeptLeases::KeptLeases() = default;
 KeptLeases::~KeptLeases() = default;
 
 void KeptLeases::ask(client::Client& client, leases::Handle handle, Ask ask, Instant now) {
-  std::unique_ptr<Seated>& lease = leases_[{handle.token, handle.secret.value}];
+  if (adoptions_.contains(handle.token)) return ask.tell(false, nullptr);
+  const auto seated = leases_.find(handle.token);
+  if (seated != leases_.end() && seated->second->handle() != handle) drop(handle.token, nullptr);
+  std::unique_ptr<Seated>& lease = leases_[handle.token];
   if (!lease) lease = std::make_unique<Seated>(*this, client, handle);
   lease->add(std::move(ask), now);
 }
 
 // Leaving the seat is what stops the copies of a keep-alive that is out.
 void KeptLeases::withdraw(leases::Handle handle, const void* request) {
-  const auto found = leases_.find({handle.token, handle.secret.value});
+  const auto found = leases_.find(handle.token);
   if (found == leases_.end()) return;
   std::vector<Ask>& asks = found->second->asks;
   const auto is_its = [&](const Ask& ask) { return ask.request == request; };
   if (std::erase_if(asks, is_its) > 0 && asks.empty()) leases_.erase(found);
 }
 
-void KeptLeases::drop(Key key, const leases::Failed* denial) {
-  const auto found = leases_.find(key);
+void KeptLeases::begin_adoption(leases::Token token) {
+  adoptions_.insert(token);
+  drop(token, nullptr);
+}
+
+void KeptLeases::end_adoption(leases::Token token) { adoptions_.erase(adoptions_.find(token)); }
+
+void KeptLeases::drop(leases::Token token, const leases::Failed* denial) {
+  const auto found = leases_.find(token);
   if (found == leases_.end()) return;
   const std::vector asks = std::move(found->second->asks);
   leases_.erase(found);

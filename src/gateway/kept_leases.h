@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "client/client.h"
@@ -12,6 +13,10 @@ namespace tidelock::gateway {
 
 // Each keeps its seat between two requests, so that a keep-alive names it by one bit. But it is due
 // only while a request waits for it: the gateway never renews a lease by itself.
+//
+// A seat proves its secret only as it joins, and the cluster tells an adopter from the earlier
+// holder by their clients, which here may be the same. So a token has one seat, for the last secret
+// that was shown, and none while the pool adopts it.
 class KeptLeases {
  public:
   // One request's interest in one lease.
@@ -28,16 +33,18 @@ class KeptLeases {
   // Every call must give the same client, which must then be woken.
   void ask(client::Client& client, leases::Handle handle, Ask ask, Instant now);
   void withdraw(leases::Handle handle, const void* request);
+  void begin_adoption(leases::Token token);
+  void end_adoption(leases::Token token);  // Only once it can no longer be executed.
   void forget_unused(Instant now);
   void clear();
 
  private:
   class Seated;
-  using Key = std::pair<leases::Token, std::uint64_t>;  // A seat proves no secret, so it has both.
 
-  void drop(Key key, const leases::Failed* denial);
+  void drop(leases::Token token, const leases::Failed* denial);
 
-  std::map<Key, std::unique_ptr<Seated>> leases_;
+  std::map<leases::Token, std::unique_ptr<Seated>> leases_;
+  std::multiset<leases::Token> adoptions_;
   Instant swept_at_;
 };
 

@@ -62,9 +62,16 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     const bool is_relayed = idempotency_ || condition_ || !may_be_bare;
     std::optional key = idempotency_ ? std::optional(idempotency_->key()) : std::nullopt;
     if (key && std::holds_alternative<leases::Confirm>(operation)) key->salt = leases::kNoSalt;
+    std::optional<leases::Token> adopted;
+    if (const auto* adopt = std::get_if<leases::Adopt>(&operation)) adopted = adopt->handle.token;
+    if (adopted) caller_.pool->kept.begin_adoption(*adopted);
     client->write(
         is_relayed ? leases::Relay{operation, key, condition_, host_} : leases::widen(operation),
-        now, later([this, client](const client::Reply& reply) { on_reply(*client, reply); }));
+        now, later([this, client, adopted](const client::Reply& reply) {
+          if (adopted && reply.outcome != client::Outcome::kUnknown)
+            caller_.pool->kept.end_adoption(*adopted);
+          on_reply(*client, reply);
+        }));
   }
 
   void on_reply(PooledClient& client, const client::Reply& reply) {

@@ -40,6 +40,17 @@ class KeepAlive(WithGateway):
             self.assertEqual(kept, [False] * 4 + [True] * 252)
         self.assertEqual(self.one.must("keep-alive", handles=handles[:2])["kept"], [False] * 2)
 
+    def test_a_handle_that_an_adoption_has_spent_is_not_kept(self) -> None:
+        for name, adopter in ("here", self.one), ("elsewhere", self.call):
+            old = self.one.must("acquire", name=name, ttl_ms=LONG)
+            self.assertEqual(self.one.must("keep-alive", handles=[old["handle"]])["kept"], [True])
+            self.one.must("hand-off", handle=old["handle"])
+            new = adopter.must("adopt", handle=old["saved_handle"])
+            turns = [old, new, old, new] if name == "here" else [new, old, new]
+            for lease in turns:
+                kept = self.one.must("keep-alive", handles=[lease["handle"]])["kept"]
+                self.assertEqual(kept, [lease is new], name)
+
     def test_only_the_leases_that_a_request_names_are_renewed(self) -> None:
         # These fill one group and part of another, whose leases move once the first has room.
         early, late = self.hold(256, "early"), self.hold(100, "n")

@@ -272,7 +272,7 @@ using Result =
                  Principals, Changes, HistoryGone, LineCleared, WaitLeft, Recorded, KeyRefused,
                  KeptAlive, HandedOff, Adopted, AdoptionPending, ValueSet, CordonState, Piece,
                  Inspected, Actions, GangState, GangPage, Committed, GuardFailed, CommitDeferred,
-                 PartStaged, RecordSlice, Spaces>;
+                 PartStaged, RecordSlice, Spaces, AnchorRefused, AnchorsRenewed, Anchors>;
 
 // Notices.
 

@@ -17,6 +17,9 @@ namespace tidelock::leases {
 // A commit that changes anything draws a fencing token, which is its revision.
 using RecordRevision = Ordinal<struct TokenTag>;
 using UploadId = Opaque<struct UploadIdTag>;  // Drawn by the client.
+// An anchor is etcd's lease: the records that are put with it are deleted when it ends. It is no
+// claim, so it has no secret, and any writer of its space may renew or revoke it.
+using AnchorId = Ordinal<struct AnchorIdTag>;  // Drawn by the client. Zero stands for none.
 
 inline constexpr std::size_t kMaxSpaces = 1000;
 inline constexpr std::size_t kMaxSpaceName = 64;
@@ -31,6 +34,10 @@ inline constexpr std::size_t kMaxCommitPart = 850;
 inline constexpr std::size_t kMaxCommitParts = kMaxCommitBytes / kMaxCommitPart + 1;
 inline constexpr Millis kPartLasts = 10s;
 inline constexpr std::size_t kSliceBytes = 1024;
+inline constexpr Millis kLongestAnchorTtl = std::chrono::days(366);
+inline constexpr std::size_t kMaxAnchoredRecords = kMaxCommitRecords;  // For one anchor.
+inline constexpr std::size_t kMaxAnchorsRenewed = 80;                  // By one request.
+inline constexpr std::size_t kAnchorsPerPage = 32;
 
 struct SpaceQuota {
   // For all kept versions. Live records may have half, and the history has the rest.
@@ -38,6 +45,7 @@ struct SpaceQuota {
   std::uint32_t rate = 20'000;  // Records that commits guard or change, in a second.
 };
 inline constexpr std::uint64_t kBytesPerVersion = 256;  // Beyond its key and its value.
+inline constexpr std::uint64_t kBytesPerAnchor = 256;   // It counts as a live record.
 inline constexpr std::uint64_t kLeastSpaceBytes = 4 << 10;
 inline constexpr std::uint64_t kMostSpaceBytes = 1 << 30;
 
@@ -60,6 +68,7 @@ struct Commit {
   struct Put {
     Bytes key;
     Bytes value;
+    AnchorId anchor{};  // With none, the record leaves any anchor that it had.
   };
   struct Delete {
     KeyRange keys;
@@ -71,7 +80,8 @@ struct Commit {
 };
 
 struct RecordWrite {
-  // Committed, GuardFailed or CommitDeferred. The encoded Commit is the staged parts and `rest`.
+  // Committed, GuardFailed, AnchorRefused or CommitDeferred. The encoded Commit is the staged parts
+  // and `rest`.
   struct Finish {
     // With initializers here, GCC would give the variant no default constructor.
     UploadId upload;
@@ -83,7 +93,7 @@ struct RecordWrite {
     std::uint8_t index = 0;
     Bytes part;
   };
-  // Each of the rest gives Spaces, with the one space.
+  // Each of the next four gives Spaces, with the one space.
   struct Compact {
     RecordRevision floor;
   };
@@ -94,10 +104,24 @@ struct RecordWrite {
     std::optional<std::uint64_t> bytes;
     std::optional<std::uint32_t> rate;
   };
-  struct Remove {};  // It fails while the space has records.
+  struct Remove {};  // It fails while the space has records or anchors.
+  // Anchors, with the new one; AnchorRefused if its id is in use; or CommitDeferred.
+  struct GrantAnchor {
+    AnchorId id;
+    Millis ttl;
+  };
+  // AnchorsRenewed. It is urgent, and the space's rate never defers it.
+  struct RenewAnchors {
+    std::vector<AnchorId> ids;
+  };
+  // Committed, with the deletion of all its records; AnchorRefused; or CommitDeferred.
+  struct RevokeAnchor {
+    AnchorId id;
+  };
 
   Bytes space;
-  std::variant<Finish, Stage, Compact, Add, Set, Remove> step;
+  std::variant<Finish, Stage, Compact, Add, Set, Remove, GrantAnchor, RenewAnchors, RevokeAnchor>
+      step;
 
   [[nodiscard]] bool manages_space() const {
     return std::holds_alternative<Add>(step) || std::holds_alternative<Set>(step) ||
@@ -133,9 +157,13 @@ struct RecordRead {
   struct Describe {  // Spaces, whose names start with `space` and sort after `after`.
     Bytes after;
   };
+  struct ListAnchors {  // Anchors, in the order of their ids.
+    AnchorId from;
+    bool only_that;
+  };
 
   Bytes space;
-  std::variant<List, Changes, Describe> query;
+  std::variant<List, Changes, Describe, ListAnchors> query;
 };
 
 // Results.
@@ -151,13 +179,38 @@ struct GuardFailed {
   RecordRevision revision;  // The space's.
 };
 
-// Nothing was done. Send the Finish again after `pause`, under a new number.
+// Nothing was done. Send the write again after `pause`, under a new number.
 struct CommitDeferred {
   bool lacks_parts = false;  // Stage them again first. Otherwise the space is over its rate.
   Millis pause{};
 };
 
 struct PartStaged {};
+
+// Nothing was done: the anchor has ended or never was, or a GrantAnchor has found it. A commit gets
+// this only if its guards hold.
+struct AnchorRefused {
+  AnchorId id;
+  RecordRevision revision;  // The space's.
+};
+
+struct AnchorsRenewed {
+  std::vector<Millis> ttls;  // For each id: it lasts at least this long now. Zero if it has ended.
+  RecordRevision revision;   // The space's.
+};
+
+struct AnchorInfo {
+  AnchorId id;
+  Millis ttl{};
+  Millis remaining{};  // Zero once it is overdue. It can be renewed for as long as it is listed.
+  std::uint32_t records = 0;
+};
+
+struct Anchors {
+  std::vector<AnchorInfo> anchors;  // At most kAnchorsPerPage.
+  RecordRevision revision;          // The space's.
+  bool more = false;
+};
 
 // In a page, each is its encoded length and then this. Readers ignore any further fields.
 struct Record {
@@ -166,6 +219,7 @@ struct Record {
   RecordRevision created;     // Zero for a deletion.
   std::uint64_t version = 0;  // The puts since it was created.
   Bytes value;
+  AnchorId anchor{};  // Zero for a deletion.
 };
 
 struct RecordSlice {

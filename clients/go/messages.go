@@ -39,7 +39,7 @@ var variants = map[reflect.Type][]any{
 		committed{}, guardFailed{}, commitDeferred{}, partStaged{}, recordSlice{}},
 	typeOf[recordStep]():   {finishCommit{}, stagePart{}},
 	typeOf[recordQuery]():  {listRecords{}, recordChanges{}},
-	typeOf[recordChange](): {Put{}, Keys{}},
+	typeOf[recordChange](): {putRecord{}, Keys{}},
 	typeOf[notice]():       {yourTurn{}, renewNow{}},
 }
 

@@ -51,7 +51,7 @@ func (s Space) Commit(ctx context.Context, commit Commit) (Committed, error) {
 func (c Commit) encoded() string {
 	changes := make([]recordChange, 0, len(c.Puts)+len(c.Deletes))
 	for _, put := range c.Puts {
-		changes = append(changes, put)
+		changes = append(changes, putRecord{Key: put.Key, Value: put.Value})
 	}
 	for _, keys := range c.Deletes {
 		changes = append(changes, keys)

@@ -37,6 +37,10 @@ type (
 		Guards  []Guard
 		Changes []recordChange
 	}
+	putRecord struct {
+		Key, Value string
+		Anchor     uint64 // Only the etcd front has anchors.
+	}
 	keyRange struct {
 		From string
 		End  *string // Nil for only From.

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <functional>
-#include <vector>
+#include <span>
 
 #include "client/record_calls.h"
 
@@ -10,16 +10,17 @@ namespace tidelock::client {
 
 // The replies of these two are those of RecordWrite's steps. Each waits while the space is over its
 // rate, as commit() does, and gives CommitDeferred only if that would take too long.
-void grant_anchor(RecordPort port, Bytes space, leases::AnchorId id, Millis ttl, Instant now,
-                  ReplyHandler on_reply);
+void grant_anchor(RecordPort port, Bytes space, leases::AnchorId id, leases::Millis ttl,
+                  Instant now, ReplyHandler on_reply);
 void revoke_anchor(RecordPort port, Bytes space, leases::AnchorId id, Instant now,
                    ReplyHandler on_reply);
 
 // `failure` is null, or else the answer is empty.
 using RenewalHandler = std::function<void(leases::AnchorsRenewed, const Reply* failure)>;
-// At least one id, and any number: their requests are sent at once. A failure may have renewed some.
-void renew_anchors(RecordPort port, const Bytes& space, const std::vector<leases::AnchorId>& ids,
-                   Instant now, RenewalHandler on_renewed);
+// At least one id, and any number: their requests are sent at once. A failure may have renewed
+// some.
+void renew_anchors(const RecordPort& port, const Bytes& space,
+                   std::span<const leases::AnchorId> ids, Instant now, RenewalHandler on_renewed);
 
 using AnchorsHandler = std::function<void(leases::Anchors, const Reply* failure)>;
 // The anchor `id` if it exists. With no id: every anchor that exists throughout the call, and

@@ -29,6 +29,9 @@ struct CommitRequest {
 
 // Fills `request.encoded`, unless something is wrong.
 [[nodiscard]] leases::Problem prepare_commit(const leases::Commit& commit, CommitRequest& request);
+// When to repeat a write that began then, after a CommitDeferred. Nothing if the call should end.
+[[nodiscard]] std::optional<Instant> when_to_repeat(const RecordPort& port, Instant began,
+                                                    const Reply& deferred);
 // The reply is that of its last write, or says that the commit was not executed.
 void commit(RecordPort port, CommitRequest request, Instant now, ReplyHandler on_reply);
 

@@ -58,16 +58,12 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
                 std::bind_front(&CommitCall::on_finished, shared_from_this()));
   }
 
-  // The pause grows with the wait, or a crowd that is over the rate would fill the log.
   void on_finished(const Reply& reply) {
     const auto* deferred = reply.as<leases::CommitDeferred>();
     if (deferred == nullptr) return end(reply);
-    const Duration backoff = std::min((reply.ended - began_) / 2, kLongestBackoff);
-    const Instant when = reply.ended + std::max<Duration>(deferred->pause, backoff);
-    if (when > began_ + port_.retry_for || port_.is_unwanted()) {
-      return end(deferred->lacks_parts ? not_executed(reply) : reply);
-    }
-    port_.at(when, [this, self = shared_from_this(), again = deferred->lacks_parts](Instant now) {
+    const std::optional when = when_to_repeat(port_, began_, reply);
+    if (!when) return end(deferred->lacks_parts ? not_executed(reply) : reply);
+    port_.at(*when, [this, self = shared_from_this(), again = deferred->lacks_parts](Instant now) {
       if (port_.is_unwanted()) return end(not_executed({.ended = now}));
       again ? stage(now) : finish(now);
     });
@@ -88,6 +84,16 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
 };
 
 }  // namespace
+
+// The pause grows with the wait, or a crowd that is over the rate would fill the log.
+std::optional<Instant> when_to_repeat(const RecordPort& port, Instant began,
+                                      const Reply& deferred) {
+  const Duration backoff = std::min((deferred.ended - began) / 2, kLongestBackoff);
+  const Instant when =
+      deferred.ended + std::max<Duration>(deferred.as<leases::CommitDeferred>()->pause, backoff);
+  if (when > began + port.retry_for || port.is_unwanted()) return std::nullopt;
+  return when;
+}
 
 leases::Problem prepare_commit(const leases::Commit& commit, CommitRequest& request) {
   request.encoded = wire::encode(commit);

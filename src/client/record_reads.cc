@@ -60,7 +60,7 @@ class Pager : public std::enable_shared_from_this<Pager> {
     if (others == 0) return end_page(reply.ended);
     RecordRead read = asked_;
     for (std::size_t index = 0; index < others; ++index) {
-      std::visit(Overloaded{[](RecordRead::Describe&) {},
+      std::visit(Overloaded{[](RecordRead::Describe&) {}, [](RecordRead::ListAnchors&) {},
                             [&](auto& query) {
                               query.at = slice->at;
                               query.offset += leases::kSliceBytes;

@@ -41,7 +41,10 @@ std::size_t work_of_write(const Operation& operation) {
             return 2 + (add != nullptr ? std::min(add->names.size() / 3, kMaxPartNames) / 2 : 0);
           },
           // Its space's rate bounds the rest, which the request does not show.
-          [](const RecordWrite&) -> std::size_t { return 2; },
+          [](const RecordWrite& write) -> std::size_t {
+            const auto* renew = std::get_if<RecordWrite::RenewAnchors>(&write.step);
+            return 2 + (renew != nullptr ? std::min(renew->ids.size(), kMaxAnchorsRenewed) / 2 : 0);
+          },
           [](const Revoke&) -> std::size_t { return 48; },
           [](const ClearLine&) -> std::size_t { return 16; },
           [](const Administer&) -> std::size_t { return 8; },
@@ -59,17 +62,19 @@ std::size_t work_of_keep_alive(const KeepAlive& request) {
 
 // A page's later slices find its rows in the cache.
 std::size_t work_of_read(const RecordRead& read) {
-  return std::visit(Overloaded{
-                        [](const RecordRead::List& list) -> std::size_t {
-                          if (!list.keys.prefix) return 2;
-                          return list.offset > 0 ? 4 : 32;
-                        },
-                        [](const RecordRead::Changes& changes) -> std::size_t {
-                          return changes.offset > 0 ? 4 : 8;
-                        },
-                        [](const RecordRead::Describe&) -> std::size_t { return 8; },
-                    },
-                    read.query);
+  return std::visit(
+      Overloaded{
+          [](const RecordRead::List& list) -> std::size_t {
+            if (!list.keys.prefix) return 2;
+            return list.offset > 0 ? 4 : 32;
+          },
+          [](const RecordRead::Changes& changes) -> std::size_t {
+            return changes.offset > 0 ? 4 : 8;
+          },
+          [](const RecordRead::Describe&) -> std::size_t { return 8; },
+          [](const RecordRead::ListAnchors& list) -> std::size_t { return list.only_that ? 2 : 8; },
+      },
+      read.query);
 }
 
 }  // namespace

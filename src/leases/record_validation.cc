@@ -80,9 +80,21 @@ Problem find_problem_in(const RecordWrite& write) {
       [](const RecordWrite::Set& set) {
         return in_quota({set.bytes.value_or(kLeastSpaceBytes), set.rate.value_or(1)});
       },
+      [](const RecordWrite::GrantAnchor& grant) { return find_problem_in(grant); },
+      [](const RecordWrite::RenewAnchors& renew) -> Problem {
+        if (!renew.ids.empty() && renew.ids.size() <= kMaxAnchorsRenewed) return {};
+        return fmt::format("the renewal has {} ids; it must have 1 to {}", renew.ids.size(),
+                           kMaxAnchorsRenewed);
+      },
       [](const auto&) { return Problem{}; },
   };
   return std::visit(cases, write.step);
+}
+
+Problem find_problem_in(const RecordWrite::GrantAnchor& grant) {
+  if (grant.id == AnchorId{}) return "the lease's id is zero, which stands for no lease";
+  if (grant.ttl > 0ms && grant.ttl <= kLongestAnchorTtl) return {};
+  return fmt::format("the TTL is {} ms; it must be from 1 ms to 366 days", grant.ttl.count());
 }
 
 Problem find_problem_in(const RecordRead& read) {
@@ -91,6 +103,7 @@ Problem find_problem_in(const RecordRead& read) {
         return in_size("space's name", std::max(read.space.size(), describe.after.size()),
                        kMaxSpaceName);
       },
+      [&](const RecordRead::ListAnchors&) { return find_problem_in_space(read.space); },
       [&](const auto& query) {
         const Problem problem = find_problem_in_space(read.space);
         return problem ? problem : in_keys(query.keys);

@@ -7,6 +7,7 @@ namespace tidelock::leases {
 
 [[nodiscard]] Problem find_problem_in_space(ByteView name);
 [[nodiscard]] Problem find_problem_in(const RecordWrite& write);
+[[nodiscard]] Problem find_problem_in(const RecordWrite::GrantAnchor& grant);
 [[nodiscard]] Problem find_problem_in(const RecordRead& read);
 [[nodiscard]] Problem find_problem_in(const KeyRange& keys);
 [[nodiscard]] Problem find_problem_in(const Commit& commit, std::size_t encoded_size);

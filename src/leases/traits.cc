@@ -14,6 +14,9 @@ struct TraitsOf {
 
   Traits operator()(const Renew& renew) const { return {kKeeps, renew.lease}; }
   Traits operator()(const Confirm& confirm) const { return {kKeeps, confirm.place}; }
+  Traits operator()(const RecordWrite& write) const {
+    return {std::holds_alternative<RecordWrite::RenewAnchors>(write.step) ? kKeeps : kNewWork};
+  }
 
   Traits operator()(const Redeem& redeem) const { return {kTakesOver, redeem.ticket}; }
   Traits operator()(const Adopt& adopt) const { return {kTakesOver, adopt.handle}; }
@@ -32,7 +35,6 @@ struct TraitsOf {
   Traits operator()(const ClearLine&) const { return {}; }
   Traits operator()(const Cordon&) const { return {}; }
   Traits operator()(const Uncordon&) const { return {}; }
-  Traits operator()(const RecordWrite&) const { return {}; }
   Traits operator()(const Resolve&) const { return {}; }
   Traits operator()(const Administer&) const { return {}; }
   Traits operator()(const ShortenWait&) const { return {}; }

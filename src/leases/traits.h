@@ -11,7 +11,7 @@ namespace tidelock::leases {
 struct Traits {
   enum class Purpose : std::uint8_t {
     kNewWork,
-    kKeeps,      // A lease or a place in line lapses without it.
+    kKeeps,      // A lease, an anchor or a place in line lapses without it.
     kTakesOver,  // A lease that is being passed on lapses without it.
     kGivesUp,
   };

@@ -22,6 +22,7 @@ Json change_json(const leases::Commit::Change& change) {
   }
   Json json = range_json({{"change", "put"}}, {put->key});
   add_bytes(json, "value", put->value);
+  if (put->anchor != leases::AnchorId{}) json["anchor"] = put->anchor.value;
   return json;
 }
 

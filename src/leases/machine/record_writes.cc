@@ -5,12 +5,22 @@
 #include "leases/machine/state.h"
 
 namespace tidelock::leases {
+namespace {
 
-Result write_records(State& state, const Operation& operation, const Condition* condition) {
-  const auto draw_token = [&] {
+auto token_source(State& state) {
+  return [&state] {
     state.lanes.home().count_tokens_from(state.registrar.revision().next());
     return state.registrar.revision();
   };
+}
+
+}  // namespace
+
+void tidy_records(State& state, std::size_t steps) {
+  state.records.tidy(steps, token_source(state));
+}
+
+Result write_records(State& state, const Operation& operation, const Condition* condition) {
   const auto is_met = [&](const Condition& held) {
     const ClaimTable& lane = state.tables[state.tables.lane_of(ByteView(held.name))];
     return read(Validate{held.name, held.token}, lane, state.clock.now).current;
@@ -18,7 +28,8 @@ Result write_records(State& state, const Operation& operation, const Condition* 
   const LeaseOperation* wrapped = wrapped_in(operation);
   return state.records.apply(
       wrapped != nullptr ? std::get<RecordWrite>(*wrapped) : std::get<RecordWrite>(operation),
-      wrapped != nullptr ? condition_of(operation) : condition, {draw_token, is_met});
+      wrapped != nullptr ? condition_of(operation) : condition,
+      {token_source(state), is_met, state.registrar.grants_from()});
 }
 
 bool try_to_write_records(State& state, Dispatcher& dispatcher, const Account& account,

@@ -30,6 +30,7 @@ Result write_records(State& state, const Operation& operation, const Condition* 
                                         const Account& account, const nopaxos::Caller& caller,
                                         const Write& write);
 
+void tidy_records(State& state, std::size_t steps);  // With each batch.
 void inherit_records(State& successor, const State& lost);
 
 }  // namespace tidelock::leases

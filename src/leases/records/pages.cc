@@ -30,8 +30,8 @@ class Slicer {
     const ByteView key = row->key->text();
     const ByteView value = row->value;
     std::size_t length = key.size() + value.size();
-    for (const std::uint64_t number :
-         {key.size(), row->revision.value, row->created.value, row->version, value.size()}) {
+    for (const std::uint64_t number : {key.size(), row->revision.value, row->created.value,
+                                       row->version, value.size(), row->anchor.value}) {
       length += varint_size(number);
     }
     const std::size_t end = size_ + varint_size(length) + length;
@@ -43,6 +43,7 @@ class Slicer {
     append(key);
     append_numbers({row->revision.value, row->created.value, row->version, value.size()});
     append(value);
+    append_numbers({row->anchor.value});
   }
 
   [[nodiscard]] std::size_t records() const { return records_; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
@@ -35,5 +36,14 @@ class RecordKey : public Pooled {
   absl::InlinedVector<const Version*, 2, PoolAllocator<const Version*>> versions_;
   std::uint32_t forgotten_ = 0;  // At their front.
 };
+
+struct ByKeyText {
+  using is_transparent = void;
+  static ByteView text(ByteView key) { return key; }
+  static ByteView text(const auto& key) { return key->text(); }
+  bool operator()(const auto& one, const auto& other) const { return text(one) < text(other); }
+};
+
+using KeySet = absl::btree_set<const RecordKey*, ByKeyText, PoolAllocator<const RecordKey*>>;
 
 }  // namespace tidelock::leases

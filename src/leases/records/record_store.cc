@@ -1,4 +1,4 @@
-// Spaces, reads and the history. Commits, snapshots and losses have files of their own.
+// Spaces, reads and the history. Commits, anchors, snapshots and losses have files of their own.
 #include "leases/records/record_store.h"
 
 #include <fmt/core.h>
@@ -33,6 +33,9 @@ Result RecordStore::apply(const RecordWrite& write, const Condition* condition,
   const Overloaded cases{
       [&](const RecordWrite::Finish& step) { return finish(*space, step, leases); },
       [&](const RecordWrite::Stage& step) { return stage(*space, step); },
+      [&](const RecordWrite::GrantAnchor& step) { return grant(*space, step, leases); },
+      [&](const RecordWrite::RenewAnchors& step) { return renew(*space, step); },
+      [&](const RecordWrite::RevokeAnchor& step) { return revoke(*space, step.id, leases); },
       [&](const auto&) { return change_space(*space, write); },
   };
   return std::visit(cases, write.step);
@@ -42,6 +45,11 @@ Result RecordStore::read(const RecordRead& read) const {
   const Overloaded cases{
       [&](const RecordRead::Describe& query) -> Result {
         return describe(read.space, query.after);
+      },
+      [&](const RecordRead::ListAnchors& query) -> Result {
+        const SpaceRow* space = find(read.space);
+        if (space == nullptr) return no_such_space(read.space);
+        return list(*space, query);
       },
       [&](const auto& query) -> Result {
         const SpaceRow* space = find(read.space);
@@ -135,6 +143,10 @@ Result RecordStore::change_space(const SpaceRow& space, const RecordWrite& write
     if (!index.live().empty()) {
       return invalid(
           fmt::format("the space has {} records; delete them first", index.live().size()));
+    }
+    if (index.anchors().size() > 0) {
+      return invalid(fmt::format("the space has {} leases of etcd's clients; revoke them first",
+                                 index.anchors().size()));
     }
     SpaceRow& edited = spaces_.edit(space);
     edited.floor = space.revision;

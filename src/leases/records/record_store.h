@@ -27,30 +27,36 @@ class RecordStore {
  public:
   static constexpr std::uint64_t kMostBytes = 8ULL << 30;  // The quotas of all spaces together.
 
+  using DrawToken = absl::FunctionRef<Token()>;
   struct Leases {
-    absl::FunctionRef<Token()> draw_token;  // Called at most once in a write, before any change.
+    DrawToken draw_token;  // Called at most once in a write, before any change.
     absl::FunctionRef<bool(const Condition&)> is_met;
+    LeaseTime grants_from;  // Until then a holder from a lost history may still believe.
   };
 
-  explicit RecordStore(const LeaseTime& now) : now_(now) {}
+  explicit RecordStore(const Now& now) : now_(now) {}
 
   // The request must be valid, and its sender must have the right. `condition` may be null.
   Result apply(const RecordWrite& write, const Condition* condition, const Leases& leases);
   [[nodiscard]] Result read(const RecordRead& read) const;
-  // With each batch. It frees up to `steps` lapsed parts, and as many changes below a floor.
-  void tidy(std::size_t steps) {
+  // With each batch. It ends the anchors of about `steps` records, and frees up to `steps` lapsed
+  // parts and as many changes below a floor.
+  void tidy(std::size_t steps, DrawToken draw_token) {
+    if (anchors_.size() > 0 || expiry_debt_ > 0) expire_anchors(steps, draw_token);
     if (!untidy_.empty() || parts_.rows().size() > 0) tidy_now(steps);
   }
 
   // Fills an empty store with the live records of one whose last writes may have been lost. All get
-  // `revision`, which must be above every earlier one, so stale guards and watches fail.
+  // `revision`, which must be above every earlier one, so stale guards and watches fail. Every
+  // anchor ends, with its records.
   void inherit(const RecordStore& lost, RecordRevision revision);
   // These three are for a Tail.
   [[nodiscard]] std::vector<RecordWrite> staged_parts() const;
-  [[nodiscard]] std::vector<RecordWrite> as_commits() const;  // One for each live record.
+  [[nodiscard]] std::vector<RecordWrite> as_commits() const;  // One for each permanent record.
   // For each commit in `tail`, one that undoes another of its space's last commits, newest first.
   [[nodiscard]] std::vector<RecordWrite> undoing(std::span<const TailWrite> tail) const;
   [[nodiscard]] std::size_t live_records() const;
+  [[nodiscard]] Millis longest_anchor_ttl() const;
 
   // A snapshot has save_shapes(), and then what Table says of the next three.
   void save_shapes(Bytes& out) const;
@@ -70,7 +76,10 @@ class RecordStore {
   struct Effect {
     std::size_t changed = 0;
     std::uint64_t put_bytes = 0;
-    std::uint64_t freed_bytes = 0;  // Of live records.
+    std::uint64_t freed_bytes = 0;                     // Of live records.
+    absl::btree_map<AnchorId, std::int64_t> anchored;  // The records that each anchor gains.
+
+    void replace(const Version* old, AnchorId anchor);
   };
 
   [[nodiscard]] const SpaceRow* find(ByteView name) const;
@@ -86,13 +95,25 @@ class RecordStore {
   Result add_space(const Bytes& name, const SpaceQuota& quota, const Leases& leases);
   Result change_space(const SpaceRow& space, const RecordWrite& write);
   Result stage(const SpaceRow& space, const RecordWrite::Stage& stage);
+  [[nodiscard]] std::optional<CommitDeferred> deferral(const SpaceRow& space) const;
   Result finish(const SpaceRow& space, const RecordWrite::Finish& finish, const Leases& leases);
   void remove_parts(const SpaceRow& space, const RecordWrite::Finish& finish);
   Result commit(const SpaceRow& space, const Commit& commit, const Leases& leases);
   [[nodiscard]] Effect effect_of(const SpaceRow& space, const Commit& commit) const;
+  [[nodiscard]] std::optional<Failed> over_quota(const SpaceRow& space, const Effect& effect) const;
+  Committed make_commit(const SpaceRow& space, const Commit& commit, const Effect& effect,
+                        DrawToken draw_token);
   std::uint32_t make_changes(const SpaceRow& space, const Commit& commit);
   void charge(const SpaceRow& space, std::size_t records);
   void add_version(RecordKey& key, const SavedVersion& saved);
+
+  Result grant(const SpaceRow& space, const RecordWrite::GrantAnchor& grant, const Leases& leases);
+  Result renew(const SpaceRow& space, const RecordWrite::RenewAnchors& renew);
+  Result revoke(const SpaceRow& space, AnchorId id, const Leases& leases);
+  [[nodiscard]] Anchors list(const SpaceRow& space, const RecordRead::ListAnchors& list) const;
+  bool index(const AnchorRow& anchor);  // False if its id is there already.
+  Committed end_anchor(const AnchorRow& anchor, DrawToken draw_token);
+  void expire_anchors(std::size_t steps, DrawToken draw_token);
 
   void tidy_now(std::size_t steps);
   [[nodiscard]] bool is_untidy(const SpaceRow& space) const;
@@ -105,11 +126,15 @@ class RecordStore {
   [[nodiscard]] bool restore(Position position, PartRow part) {
     return parts_.restore(position, std::move(part));
   }
+  [[nodiscard]] bool restore(Position position, AnchorRow anchor);
 
-  const LeaseTime& now_;
+  const Now& now_;
   Table<SpaceRow> spaces_;
   Table<Version> versions_;
   PartTable parts_;
+  Table<AnchorRow> anchors_;
+  std::uint32_t expiry_debt_ = 0;
+  absl::btree_set<std::pair<LeaseTime, Position>> anchors_by_deadline_;
   absl::btree_map<ByteView, const SpaceRow*> by_name_;
   std::vector<SpaceIndex> indexes_;   // By the space's position.
   absl::btree_set<Position> untidy_;  // The spaces for which is_untidy().

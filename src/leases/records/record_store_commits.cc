@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "leases/record_validation.h"
@@ -44,10 +45,10 @@ bool holds(const Commit::Guard& guard, const SpaceIndex& index) {
 }  // namespace
 
 Version version_of(RecordKey& key, const SavedVersion& saved) {
-  const auto& [space, place, text, revision, created, version, value] = saved;
+  const auto& [space, place, text, revision, created, version, value, anchor] = saved;
   const std::uint64_t digest =
       XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(text.data(), text.size()));
-  return {space, place, &key, revision, created, version, digest, value};
+  return {space, place, &key, revision, created, version, digest, anchor, value};
 }
 
 // A part that finds no room is dropped, as if it had lapsed. So its Finish still comes, frees the
@@ -65,12 +66,15 @@ void RecordStore::remove_parts(const SpaceRow& space, const RecordWrite::Finish&
   if (finish.parts > 0) parts_.remove(spaces_.position_of(space), finish.upload);
 }
 
+std::optional<CommitDeferred> RecordStore::deferral(const SpaceRow& space) const {
+  if (space.paid_until <= now_ + kBurst) return std::nullopt;
+  const auto excess = std::chrono::ceil<Millis>(space.paid_until - (now_ + kBurst));
+  return CommitDeferred{.pause = std::max(excess, kLeastPause)};
+}
+
 Result RecordStore::finish(const SpaceRow& space, const RecordWrite::Finish& finish,
                            const Leases& leases) {
-  if (space.paid_until > now_ + kBurst) {
-    const auto excess = std::chrono::ceil<Millis>(space.paid_until - (now_ + kBurst));
-    return CommitDeferred{.pause = std::max(excess, kLeastPause)};
-  }
+  if (const std::optional deferred = deferral(space)) return *deferred;
   std::optional encoded = parts_.join(spaces_.position_of(space), finish.upload, finish.parts);
   remove_parts(space, finish);
   if (!encoded) return CommitDeferred{.lacks_parts = true};
@@ -101,22 +105,45 @@ Result RecordStore::commit(const SpaceRow& space, const Commit& commit, const Le
                   fmt::format("the commit changes over {0} records; at most {0} are allowed",
                               kMaxCommitRecords)};
   }
-  const std::uint64_t live_bytes = index.live_bytes() + effect.put_bytes - effect.freed_bytes;
-  if (live_bytes > space.quota.bytes / 2 && live_bytes > index.live_bytes()) {
+  for (const auto& [id, gained] : effect.anchored) {
+    const AnchorIndex::Anchor* anchor = index.anchors().find(id);
+    if (anchor == nullptr) return AnchorRefused{id, space.revision};
+    if (std::cmp_less_equal(std::ssize(anchor->keys) + gained, kMaxAnchoredRecords)) continue;
     return Failed{Failed::Reason::kFull,
-                  fmt::format("the space {} is at its quota: its records may take {} bytes, which "
-                              "is half of it; an operator can raise that with `tidelock set-space "
-                              "--max-bytes`",
-                              space.name, space.quota.bytes / 2)};
+                  fmt::format("the lease would have {} keys; at most {} are allowed",
+                              std::ssize(anchor->keys) + gained, kMaxAnchoredRecords)};
   }
+  if (auto failure = over_quota(space, effect)) return *failure;
+  return make_commit(space, commit, effect, leases.draw_token);
+}
+
+std::optional<Failed> RecordStore::over_quota(const SpaceRow& space, const Effect& effect) const {
+  const std::uint64_t live_bytes =
+      index_of(space).live_bytes() + effect.put_bytes - effect.freed_bytes;
+  if (live_bytes <= space.quota.bytes / 2 || effect.put_bytes <= effect.freed_bytes) return {};
+  return Failed{Failed::Reason::kFull,
+                fmt::format("the space {} is at its quota: its records may take {} bytes, which "
+                            "is half of it; an operator can raise that with `tidelock set-space "
+                            "--max-bytes`",
+                            space.name, space.quota.bytes / 2)};
+}
+
+Committed RecordStore::make_commit(const SpaceRow& space, const Commit& commit,
+                                   const Effect& effect, DrawToken draw_token) {
   Committed done{.before = space.revision, .revision = space.revision};
   if (effect.changed == 0) return done;
 
-  spaces_.edit(space).revision = done.revision = leases.draw_token();
+  spaces_.edit(space).revision = done.revision = draw_token();
   done.deleted = make_changes(space, commit);
   // More is forgotten than a commit can add, so the history soon returns to its quota.
   sweep(space, 2 * (effect.changed + effect.put_bytes / kBytesPerVersion));
   return done;
+}
+
+void RecordStore::Effect::replace(const Version* old, AnchorId anchor) {
+  freed_bytes += bytes_of(old);
+  if (anchor_of(old) != AnchorId{}) --anchored[old->anchor];
+  if (anchor != AnchorId{}) ++anchored[anchor];
 }
 
 // It stops once the commit is too large. A record in two deleted ranges counts twice against that.
@@ -128,7 +155,8 @@ RecordStore::Effect RecordStore::effect_of(const SpaceRow& space, const Commit& 
     if (const auto* put = std::get_if<Commit::Put>(&change)) {
       ++effect.changed;
       effect.put_bytes += bytes_of_version(put->key, put->value);
-      if (const RecordKey* key = index.find(put->key)) effect.freed_bytes += bytes_of(key->live());
+      const RecordKey* key = index.find(put->key);
+      effect.replace(key != nullptr ? key->live() : nullptr, put->anchor);
     } else {
       each_in(index, std::get<Commit::Delete>(change).keys, [&](const Version& row) {
         deleted.push_back(&row);
@@ -139,7 +167,7 @@ RecordStore::Effect RecordStore::effect_of(const SpaceRow& space, const Commit& 
   }
   std::ranges::sort(deleted);
   deleted.erase(std::ranges::unique(deleted).begin(), deleted.end());
-  for (const Version* row : deleted) effect.freed_bytes += bytes_of(row);
+  for (const Version* row : deleted) effect.replace(row, {});
   return effect;
 }
 
@@ -156,7 +184,7 @@ std::uint32_t RecordStore::make_changes(const SpaceRow& space, const Commit& com
       const Version* old = key.live();
       add_version(key,
                   {position, ++place, put->key, revision, old != nullptr ? old->created : revision,
-                   old != nullptr ? old->version + 1 : 1, put->value});
+                   old != nullptr ? old->version + 1 : 1, put->value, put->anchor});
       continue;
     }
     std::vector<RecordKey*> keys;
@@ -172,7 +200,7 @@ std::uint32_t RecordStore::make_changes(const SpaceRow& space, const Commit& com
 
 void RecordStore::charge(const SpaceRow& space, std::size_t records) {
   const Duration time = Duration(1s) * static_cast<Duration::rep>(records) / space.quota.rate;
-  spaces_.edit(space).paid_until = std::max(space.paid_until, now_) + time;
+  spaces_.edit(space).paid_until = std::max<LeaseTime>(space.paid_until, now_) + time;
 }
 
 void RecordStore::add_version(RecordKey& key, const SavedVersion& saved) {

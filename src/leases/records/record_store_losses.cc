@@ -14,6 +14,7 @@ void RecordStore::inherit(const RecordStore& lost, RecordRevision revision) {
     index(space);
     for (const RecordKey* key : lost.index_of(*old).live()) {
       const Version& row = *key->live();
+      if (row.anchor != AnchorId{}) continue;
       add_version(index_at(position).enter(key->text()),
                   {position, 0, key->text(), revision, row.created, row.version, row.value});
     }
@@ -36,6 +37,7 @@ std::vector<RecordWrite> RecordStore::as_commits() const {
   std::vector<RecordWrite> commits;
   for (const auto& [name, space] : by_name_) {
     for (const RecordKey* key : index_of(*space).live()) {
+      if (key->live()->anchor != AnchorId{}) continue;
       const Commit put{
           .changes = {Commit::Put{Bytes(key->text()), Bytes(key->live()->value.view())}}};
       commits.push_back({space->name, RecordWrite::Finish{{}, 0, wire::encode(put)}});
@@ -55,16 +57,21 @@ std::vector<RecordWrite> RecordStore::undoing(std::span<const TailWrite> tail) c
     const auto space = by_name_.find(name);
     if (space == by_name_.end()) continue;
     const SpaceIndex::History& history = index_of(*space->second).history();
-    for (auto change = history.rbegin(); left > 0 && change != history.rend(); --left) {
+    for (auto change = history.rbegin(); left > 0 && change != history.rend();) {
       const RecordRevision revision = change->second->revision;
       Commit undo;
       for (; change != history.rend() && change->second->revision == revision; ++change) {
         const Bytes key(change->second->key->text());
         const Version* before = change->second->key->at(revision.previous());
-        undo.changes.push_back(before != nullptr
-                                   ? Commit::Change(Commit::Put{key, Bytes(before->value.view())})
-                                   : Commit::Delete{{key}});
+        // The loss would have ended a record that had an anchor.
+        if (before != nullptr && before->anchor == AnchorId{}) {
+          undo.changes.emplace_back(Commit::Put{key, Bytes(before->value.view())});
+        } else if (!change->second->is_deletion()) {
+          undo.changes.emplace_back(Commit::Delete{{key}});
+        }
       }
+      if (undo.changes.empty()) continue;  // It may be an anchor's end, which is no commit.
+      --left;
       commits.push_back({Bytes(name), RecordWrite::Finish{{}, 0, wire::encode(undo)}});
     }
   }

@@ -7,7 +7,7 @@ namespace tidelock::leases {
 void save(Bytes& out, Position position, const Version& row) {
   save(out, position,
        SavedVersion{row.space, row.place, row.key->text(), row.revision, row.created, row.version,
-                    row.value});
+                    row.value, row.anchor});
 }
 
 }  // namespace tidelock::leases

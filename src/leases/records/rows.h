@@ -2,6 +2,7 @@
 // its Position and its fields.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "leases/containers/inline_bytes.h"
@@ -13,11 +14,17 @@ namespace tidelock::leases {
 class RecordKey;
 
 enum class StoreRow : std::uint8_t {
-  kShapes,  // The TableShape of each of the rest, with no Position. First, unless there is no row.
+  kShapes,  // A StoreHeader, with no Position. It is first, unless there is no row.
   kSpace,
   kVersion,
   kPart,
-  kLast = kPart
+  kAnchor,
+  kLast = kAnchor
+};
+
+struct StoreHeader {
+  std::array<TableShape, 4> shapes;  // In the order of StoreRow.
+  std::uint32_t expiry_debt = 0;     // See RecordStore::expire_anchors().
 };
 
 struct SpaceRow {
@@ -41,7 +48,8 @@ struct Version {
   std::uint64_t version = 0;
   // Of the key and the value. A fingerprint takes this, so that large values do not slow it.
   std::uint64_t digest = 0;
-  InlineBytes<72> value;
+  AnchorId anchor;
+  InlineBytes<64> value;
 
   [[nodiscard]] bool is_deletion() const { return version == 0; }
 };
@@ -56,6 +64,7 @@ struct SavedVersion {
   RecordRevision created;
   std::uint64_t version = 0;
   ByteView value;
+  AnchorId anchor{};
 };
 
 struct PartRow {
@@ -66,6 +75,15 @@ struct PartRow {
   std::uint8_t index = 0;
   LeaseTime deadline;
   InlineBytes<16> bytes;
+};
+
+struct AnchorRow {
+  static constexpr StoreRow kStoreRow = StoreRow::kAnchor;
+
+  Position space = 0;
+  AnchorId id;
+  Millis ttl{};
+  LeaseTime deadline;
 };
 
 [[nodiscard]] constexpr std::uint64_t bytes_of_version(ByteView key, ByteView value) {

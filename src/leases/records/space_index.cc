@@ -58,6 +58,7 @@ bool SpaceIndex::add(const Version& row) {
   const Version* after = key.live();
   if (before == nullptr && after != nullptr) live_.insert(&key);
   if (before != nullptr && after == nullptr) live_.erase(&key);
+  anchors_.move(key, anchor_of(before), anchor_of(after));
   live_bytes_ += bytes_of(after) - bytes_of(before);
   kept_bytes_ += bytes_of(&row);
   highest_added_ = std::max(highest_added_, row.revision);
@@ -66,7 +67,8 @@ bool SpaceIndex::add(const Version& row) {
 }
 
 bool SpaceIndex::finish_restore() {
-  return std::ranges::all_of(std::exchange(unsorted_, {}), &RecordKey::sort);
+  return std::ranges::all_of(std::exchange(unsorted_, {}), &RecordKey::sort) &&
+         anchors_.finish_restore();
 }
 
 const Version* SpaceIndex::forget_oldest_change(absl::FunctionRef<void(const Version&)> free) {
@@ -114,7 +116,8 @@ void SpaceIndex::scan(ByteView from, RecordRevision revision,
 }
 
 bool SpaceIndex::dismantle() {
-  return dismantle_tree(live_) && dismantle_tree(history_) && dismantle_tree(keys_);
+  return anchors_.dismantle() && dismantle_tree(live_) && dismantle_tree(history_) &&
+         dismantle_tree(keys_);
 }
 
 }  // namespace tidelock::leases

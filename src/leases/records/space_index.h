@@ -8,6 +8,7 @@
 #include <memory>
 #include <utility>
 
+#include "leases/records/anchor_index.h"
 #include "leases/records/record_key.h"
 
 namespace tidelock::leases {
@@ -15,15 +16,8 @@ namespace tidelock::leases {
 // Finds the versions of one space. It depends only on which rows it has, and not on their order of
 // arrival, so a snapshot does not save it.
 class SpaceIndex {
-  struct ByText {
-    using is_transparent = void;
-    static ByteView text(ByteView key) { return key; }
-    static ByteView text(const auto& key) { return key->text(); }
-    bool operator()(const auto& one, const auto& other) const { return text(one) < text(other); }
-  };
-
  public:
-  using Live = absl::btree_set<const RecordKey*, ByText, PoolAllocator<const RecordKey*>>;
+  using Live = KeySet;
   using History = absl::btree_map<std::pair<RecordRevision, std::uint32_t>, const Version*>;
 
   [[nodiscard]] const RecordKey* find(ByteView key) const;
@@ -46,23 +40,33 @@ class SpaceIndex {
   void scan(ByteView from, RecordRevision revision,
             absl::FunctionRef<bool(const RecordKey&)> visit) const;
 
-  [[nodiscard]] bool empty() const { return keys_.empty(); }
-  [[nodiscard]] std::uint64_t live_bytes() const { return live_bytes_; }
-  [[nodiscard]] std::uint64_t kept_bytes() const { return kept_bytes_; }
+  [[nodiscard]] const AnchorIndex& anchors() const { return anchors_; }
+  [[nodiscard]] AnchorIndex& anchors() { return anchors_; }
+
+  [[nodiscard]] bool empty() const { return keys_.empty() && anchors_.size() == 0; }
+  [[nodiscard]] std::uint64_t live_bytes() const { return live_bytes_ + anchors_bytes(); }
+  [[nodiscard]] std::uint64_t kept_bytes() const { return kept_bytes_ + anchors_bytes(); }
   [[nodiscard]] RecordRevision highest_added() const { return highest_added_; }
 
   bool dismantle();  // See dismantle.h.
 
  private:
-  absl::btree_set<std::unique_ptr<RecordKey>, ByText, PoolAllocator<std::unique_ptr<RecordKey>>>
+  [[nodiscard]] std::uint64_t anchors_bytes() const { return kBytesPerAnchor * anchors_.size(); }
+
+  absl::btree_set<std::unique_ptr<RecordKey>, ByKeyText, PoolAllocator<std::unique_ptr<RecordKey>>>
       keys_;
   Live live_;
   History history_;
+  AnchorIndex anchors_;
   absl::btree_set<RecordKey*> unsorted_;  // Only during a restore. Its order means nothing.
   std::uint64_t live_bytes_ = 0;
   std::uint64_t kept_bytes_ = 0;
   RecordRevision highest_added_;
 };
+
+[[nodiscard]] inline AnchorId anchor_of(const Version* row) {
+  return row != nullptr ? row->anchor : AnchorId{};
+}
 
 [[nodiscard]] inline std::uint64_t bytes_of(const Version* row) {
   return row != nullptr ? bytes_of_version(row->key->text(), row->value) : 0;

@@ -92,9 +92,8 @@ A leader that is still running has executed its tail, and [to rebuild its state 
 and the file also gets the values that they replaced, while the history has them.
 If an earlier attempt has replaced a log by a first snapshot, all of that snapshot's records go to the file.
 
-## What an etcd front still needs
+## What an etcd front needs
 
 It can load a space by a list at any revision from the floor on, and then the changes after that. `Committed` has the revision at which the guards held.
 
-**Anchors, which are etcd's leases, are not built,** since no client would use them yet. They are a new step of `RecordWrite`, a new kind of change, and a further field of a record, which readers already ignore.
-They change the machine's state, so they need version 4 before its release, or else version 5.
+[Anchors](anchors.md) are its leases.

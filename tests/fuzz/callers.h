@@ -144,6 +144,7 @@ class Callers : private nopaxos::OutputSink {
     const auto revision = [&] { return below(2) == 0 ? Token{} : handle().token; };
     const auto offset = static_cast<std::uint32_t>(below(3) * 700);
     if (below(8) == 1) return {prefix(), RecordRead::Describe{prefix()}};
+    if (below(8) == 1) return {space(), RecordRead::ListAnchors{{below(3)}, below(2) == 1}};
     if (below(2) == 1) return {space(), RecordRead::Changes{keys, revision(), revision(), offset}};
     return {space(), RecordRead::List{keys, revision(), static_cast<unsigned>(below(3)), offset}};
   }
@@ -154,14 +155,22 @@ class Callers : private nopaxos::OutputSink {
     };
     Commit commit;
     if (below(4) == 1) commit.guards = {{range(), static_cast<unsigned>(below(3)), handle().token}};
-    if (below(4) != 1) commit.changes = {Commit::Put{name(), Bytes(below(4) * 200, 'r')}};
+    if (below(4) != 1)
+      commit.changes = {Commit::Put{name(), Bytes(below(4) * 200, 'r'), {below(3)}}};
     if (below(4) == 1) commit.changes.emplace_back(Commit::Delete{range()});
     return wire::encode(commit);
   }
 
   RecordWrite record_write() {
     const UploadId upload{below(2)};
-    switch (below(12)) {
+    switch (below(16)) {
+      case 12:
+      case 13:
+        return {space(), RecordWrite::GrantAnchor{{below(3)}, Millis(below(4) * 100)}};
+      case 14:
+        return {space(), RecordWrite::RenewAnchors{{{below(3)}, {below(3)}}}};
+      case 15:
+        return {space(), RecordWrite::RevokeAnchor{{below(3)}}};
       case 1:
       case 2:
         return {space(), RecordWrite::Add{{kLeastSpaceBytes, below(4) == 1 ? 10U : 10'000U}}};

@@ -47,10 +47,16 @@ void check_spaces(Callers& callers) {
     for (; page.size() == list.offset; list.offset += kSliceBytes) {
       page += ask_as_operator<RecordSlice>(callers, RecordRead{space.name, list}).bytes;
     }
-    std::uint64_t bytes = 0;
+    const auto anchors =
+        ask_as_operator<Anchors>(callers, RecordRead{space.name, RecordRead::ListAnchors{}})
+            .anchors;
+    std::uint64_t bytes = kBytesPerAnchor * anchors.size();
     const auto count = [&](ByteView encoded) {
       const Record record = wire::decode<Record>(encoded).value();
       bytes += kBytesPerVersion + record.key.size() + record.value.size();
+      check(record.anchor == AnchorId{} ||
+                std::ranges::count(anchors, record.anchor, &AnchorInfo::id) == 1,
+            "no record outlives its anchor");
     };
     check(wire::decode_each<ByteView>(page, count) && bytes == space.live_bytes,
           "a list has all the live records");

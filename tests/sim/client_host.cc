@@ -159,6 +159,37 @@ CallPtr ClientHost::commit(client::CommitRequest request) {
   return call;
 }
 
+CallPtr ClientHost::grant_anchor(const Bytes& space, leases::AnchorId id, leases::Millis ttl) {
+  const auto call = open_call();
+  client::grant_anchor(record_port(), space, id, ttl, now(), ends(call));
+  return call;
+}
+
+CallPtr ClientHost::revoke_anchor(const Bytes& space, leases::AnchorId id) {
+  const auto call = open_call();
+  client::revoke_anchor(record_port(), space, id, now(), ends(call));
+  return call;
+}
+
+// Gives `end` the answer of a call of several requests, as if it were one reply.
+static auto as_one_reply(client::ReplyHandler end) {
+  return [end = std::move(end)](auto answer, const client::Reply* failure) {
+    end(failure != nullptr ? *failure : client::Reply{client::Outcome::kDone, std::move(answer)});
+  };
+}
+
+CallPtr ClientHost::renew_anchors(const Bytes& space, std::span<const leases::AnchorId> ids) {
+  const auto call = open_call();
+  client::renew_anchors(record_port(), space, ids, now(), as_one_reply(ends(call)));
+  return call;
+}
+
+CallPtr ClientHost::list_anchors(const Bytes& space, leases::AnchorId id) {
+  const auto call = open_call();
+  client::list_anchors(record_port(), space, id, now(), as_one_reply(ends(call)));
+  return call;
+}
+
 void ClientHost::list_records(const client::RecordQuery& query, std::uint32_t limit,
                               client::ListHandler on_list) {
   client::list_records(record_port(), query, limit, now(), ends_list(std::move(on_list)));

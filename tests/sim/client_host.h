@@ -4,9 +4,9 @@
 #include <optional>
 
 #include "client/acquirer.h"
+#include "client/anchor_calls.h"
 #include "client/gang_call.h"
 #include "client/mirror.h"
-#include "client/record_calls.h"
 #include "client/watcher.h"
 #include "sim/process.h"
 
@@ -83,6 +83,10 @@ class ClientHost final : public Process, private client::Link, private client::O
   CallPtr write(leases::Operation operation);
   CallPtr read(leases::Request request);
   CallPtr commit(client::CommitRequest request);
+  CallPtr grant_anchor(const Bytes& space, leases::AnchorId id, leases::Millis ttl);
+  CallPtr revoke_anchor(const Bytes& space, leases::AnchorId id);
+  CallPtr renew_anchors(const Bytes& space, std::span<const leases::AnchorId> ids);
+  CallPtr list_anchors(const Bytes& space, leases::AnchorId id);
   void list_records(const client::RecordQuery& query, std::uint32_t limit,
                     client::ListHandler on_list);
   void await_record_changes(const client::RecordQuery& query, Duration wait,

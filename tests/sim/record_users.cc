@@ -19,7 +19,8 @@ RecordUsers::RecordUsers(World& world, ClientHost& admin)
 
 void RecordUsers::act(ClientHost& client, const std::optional<leases::Condition>& condition) {
   if (!has_space_ || !has_right_) return set_up();
-  const std::uint64_t roll = random_.below(10);
+  const std::uint64_t roll = random_.below(14);
+  if (roll >= 10) return use_anchors(client);
   if (roll < 6) return commit(client, condition);
   roll < 8 ? list(client) : watch(client);
 }
@@ -46,7 +47,8 @@ void RecordUsers::commit(ClientHost& client, const std::optional<leases::Conditi
   Bytes value = fmt::format("{}.", ++commits_);
   value.resize(random_.one_of<std::size_t>({8, 8, 8, 300, 800, 2500}), 'r');
   const Bytes key = any_key();
-  leases::Commit commit{.changes = {leases::Commit::Put{key, value}}};
+  leases::Commit commit{.changes = {leases::Commit::Put{
+                            key, value, random_.chance(0.4) ? any_anchor() : leases::AnchorId{}}}};
   if (random_.chance(0.4)) {
     commit.guards.push_back({{key}, seen_[key] != leases::RecordRevision{} ? 1U : 0U, seen_[key]});
   }
@@ -68,6 +70,38 @@ void RecordUsers::commit(ClientHost& client, const std::optional<leases::Conditi
       invariants.on_value_refused(value);
     }
   };
+}
+
+// The ledger judges each write, and after each slot the time and the records of every anchor.
+void RecordUsers::use_anchors(ClientHost& client) {
+  const std::uint64_t roll = random_.below(10);
+  if (roll < 5) {
+    client.grant_anchor(kRecordSpace, any_anchor(),
+                        random_.one_of<leases::Millis>({100ms, 400ms, 1500ms}));
+  } else if (roll < 8) {
+    std::vector<leases::AnchorId> ids(random_.one_of<std::size_t>({1, 2, 100}), {9});
+    ids.front() = any_anchor();
+    ids.back() = any_anchor();
+    client.renew_anchors(kRecordSpace, ids)->on_end = [this, ids](const Call& call) {
+      const auto* renewed = call.as<leases::AnchorsRenewed>();
+      if (renewed == nullptr) return;
+      require(renewed->ttls.size() == ids.size() && (ids.size() < 3 || renewed->ttls[1] == 0ms),
+              "a renewal answers for each id, in order");
+      if (renewed->ttls.back() > 0ms) world_.probes.hit("anchor renewed");
+    };
+  } else if (roll < 9) {
+    client.revoke_anchor(kRecordSpace, any_anchor())->on_end = [this](const Call& call) {
+      const auto* done = call.as<leases::Committed>();
+      if (done == nullptr || done->deleted == 0) return;
+      newest_ = std::max(newest_, done->revision);
+      world_.probes.hit("anchor revoked with records");
+    };
+  } else {
+    client.list_anchors(kRecordSpace, {})->on_end = [before = newest_](const Call& call) {
+      const auto* all = call.as<leases::Anchors>();
+      require(all == nullptr || all->revision >= before, "a list reflects every earlier call");
+    };
+  }
 }
 
 void RecordUsers::list(ClientHost& client) {
@@ -117,6 +151,10 @@ void RecordUsers::judge_read(const client::RecordList& list, const client::Reply
   if (failure != nullptr || world_.invariants.history_excused()) return;
   require(wire::encode(list.records) == wire::encode(expected()),
           "a read of records shows what the saved commits made", list.at, list.records);
+}
+
+leases::AnchorId RecordUsers::any_anchor() {
+  return {random_.one_of<std::uint64_t>({1, 2, ~0ULL})};
 }
 
 Bytes RecordUsers::any_key() { return fmt::format("k{}", random_.below(8)); }

@@ -18,10 +18,12 @@ class RecordUsers {
  private:
   void set_up();
   void commit(ClientHost& client, const std::optional<leases::Condition>& condition);
+  void use_anchors(ClientHost& client);
   void list(ClientHost& client);
   void watch(ClientHost& client);
   void judge_read(const client::RecordList& list, const client::Reply* failure,
                   const std::function<std::vector<leases::Record>()>& expected);
+  leases::AnchorId any_anchor();
   Bytes any_key();
   leases::KeyRange any_range();
 

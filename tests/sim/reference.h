@@ -42,6 +42,7 @@ class Reference : private nopaxos::OutputSink {
   const Step& execute(const nopaxos::Entry& entry);
   // What a read gives after the last slot.
   [[nodiscard]] Bytes read(const nopaxos::Request& request);
+  [[nodiscard]] leases::Result read_records(const leases::RecordRead& read) const;
   [[nodiscard]] nopaxos::Slot end() const { return {steps_.size() - 1}; }
   [[nodiscard]] const Step& at(nopaxos::Slot slot) const { return steps_.at(slot.value); }
 

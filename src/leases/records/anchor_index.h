@@ -6,8 +6,8 @@
 
 namespace tidelock::leases {
 
-// Finds the anchors of one space, and the live records of each. In a restore, records may come
-// before their anchor.
+// Finds the anchors of one space, and the live records of each. In a restore, or in a mirror,
+// records may have an anchor that has no row.
 class AnchorIndex {
  public:
   struct Anchor {

@@ -115,7 +115,8 @@ Result RecordStore::add_space(const Bytes& name, const SpaceQuota& quota, const 
   index(space);
   SpaceRow& edited = spaces_.edit(space);
   edited.quota = quota;
-  edited.revision = edited.floor = leases.draw_token();
+  edited.floor = leases.draw_token();
+  edited.revision = leases.draw_token();  // etcd's watches begin at a revision, not after it.
   edited.paid_until = now_;
   edited.removed = false;
   sweep(space, 0);

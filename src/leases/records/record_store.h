@@ -29,7 +29,7 @@ class RecordStore {
 
   using DrawToken = absl::FunctionRef<Token()>;
   struct Leases {
-    DrawToken draw_token;  // Called at most once in a write, before any change.
+    DrawToken draw_token;  // Called at most twice in a write.
     absl::FunctionRef<bool(const Condition&)> is_met;
     LeaseTime grants_from;  // Until then a holder from a lost history may still believe.
   };

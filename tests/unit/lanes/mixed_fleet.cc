@@ -117,8 +117,12 @@ Operation MixedFleet::rare_operation(Ask& ask) {
 
 RecordWrite MixedFleet::record_write() {
   if (below(20) == 0) return {"n/space", RecordWrite::Add{{.bytes = 16 << 10, .rate = 2000}}};
+  const AnchorId anchor{below(3)};
+  if (below(6) == 0) return {"n/space", RecordWrite::GrantAnchor{anchor, 200ms}};
+  if (below(20) == 0) return {"n/space", RecordWrite::RenewAnchors{{anchor}}};
+  if (below(20) == 0) return {"n/space", RecordWrite::RevokeAnchor{anchor}};
   const Bytes key = name();
-  Commit commit{.changes = {Commit::Put{key, Bytes(below(200), 'r')}}};
+  Commit commit{.changes = {Commit::Put{key, Bytes(below(200), 'r'), anchor}}};
   if (below(3) == 0) commit.changes = {Commit::Delete{{key, key + "5"}}};
   if (below(3) == 0) commit.guards = {{{key}}};
   const Bytes encoded = wire::encode(commit);

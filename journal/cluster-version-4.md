@@ -13,6 +13,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | One bit of doubt in each batch | [built](doubt-and-rivals.md), with a principal's rival's time. The batch's mark has six more free bits. |
 | [Lanes by name](lanes.md), and their two records in a snapshot | built |
 | Permanent records, committed in parts | [built](records.md), with [anchors](anchors.md). A part is an ordinary request. |
+| `AcquireSome` | [built](some-of-a-pool.md) |
 | Compact `Forward`s and `Answers` | [built](#the-proxies-link). They store nothing, but wait for the version as any new message does. |
 | Messages in pieces, for a small MTU | [built](small-mtus.md). It needs no cluster version. |
 

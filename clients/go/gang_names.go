@@ -45,11 +45,15 @@ func invalidf(format string, values ...any) error {
 	return &Error{Code: ErrInvalid, Message: fmt.Sprintf(format, values...)}
 }
 
-func packName(packed []byte, previous, name string) []byte {
-	shared := 0
+func sharedLength(previous, name string) (shared int) {
 	for shared < len(previous) && shared < len(name) && previous[shared] == name[shared] {
 		shared++
 	}
+	return shared
+}
+
+func packName(packed []byte, previous, name string) []byte {
+	shared := sharedLength(previous, name)
 	packed = binary.AppendUvarint(binary.AppendUvarint(packed, uint64(shared)), uint64(len(name)-shared))
 	return append(packed, name[shared:]...)
 }

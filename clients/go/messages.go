@@ -27,9 +27,11 @@ var variants = map[reflect.Type][]any{
 		nil, inspect{}, nil, readGang{}, nil, recordRead{}},
 	typeOf[operation](): {renew{}, acquire{}, acquireAll{}, confirm{}, release{}, transfer{},
 		redeem{}, revoke{}, resolve{}, nil, nil, nil, nil,
-		handOff{}, adopt{}, setValue{}, cordon{}, uncordon{}, preempt{}, conditional{}, gangStep{}, recordWrite{}},
+		handOff{}, adopt{}, setValue{}, cordon{}, uncordon{}, preempt{}, conditional{}, gangStep{}, recordWrite{},
+		acquireSome{}},
 	typeOf[leaseOperation](): {renew{}, acquire{}, acquireAll{}, confirm{}, release{}, transfer{},
-		redeem{}, revoke{}, nil, handOff{}, adopt{}, setValue{}, cordon{}, uncordon{}, preempt{}, gangStep{}, recordWrite{}},
+		redeem{}, revoke{}, nil, handOff{}, adopt{}, setValue{}, cordon{}, uncordon{}, preempt{}, gangStep{}, recordWrite{},
+		acquireSome{}},
 	typeOf[gangAction](): {gangBegin{}, gangAdd{}, gangConfirm{}, gangCancel{}},
 	typeOf[result](): {renewed{}, granted{}, grantedAll{}, queued{}, busy{}, released{},
 		transferred{}, Revocation{}, notExecuted{}, registered{}, farewell{}, NameInfo{}, page{},
@@ -134,6 +136,15 @@ type (
 	acquireAll struct {
 		Members []member
 		Terms   terms
+	}
+	acquireSome struct {
+		Candidates []candidate
+		Secrets    []opaque
+		Terms      terms
+	}
+	candidate struct {
+		Shared uint64 // The length of the start that it has in common with the one before.
+		Rest   string
 	}
 	confirm  struct{ Place Handle }
 	release  struct{ Handle Handle }
@@ -287,6 +298,9 @@ func handlesWon(op operation, r result) (won []Handle) {
 	case transferred:
 		won = []Handle{{r.Ticket, secret}}
 	case grantedAll:
+		if some, ok := op.(acquireSome); ok {
+			return some.handlesWon(r)
+		}
 		for i, member := range op.(acquireAll).Members {
 			won = append(won, Handle{r.Tokens[i], member.Secret})
 		}

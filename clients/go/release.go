@@ -49,6 +49,8 @@ func (s *session) giveBackUnresolved(t *task) {
 		asked = []member{{op.Acquire.Name, op.Acquire.Secret}}
 	case acquireAll:
 		asked = op.Members
+	case acquireSome:
+		asked = op.mayHaveWon()
 	case confirm:
 		if t.turnsName != "" {
 			s.releaseBySecret(member{t.turnsName, op.Place.Secret}, op.Place.Token)

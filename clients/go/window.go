@@ -58,6 +58,8 @@ func workOf(message any) int64 {
 		return 8
 	case acquireAll:
 		return 2 * int64(len(message.Members))
+	case acquireSome:
+		return int64(2*len(message.Secrets) + len(message.Candidates)/4)
 	case watch:
 		return 10
 	case list:

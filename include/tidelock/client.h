@@ -78,8 +78,10 @@ class Client {
   // line until the first has let go, behind any earlier such call. Use two Clients to count as two.
   Pending<Lease> acquire(std::string name, LeaseOptions options = {});
   // Up to 16 names, all or none, without waiting. The leases are independent, and in that order.
-  Pending<std::vector<Lease>> acquire_all(std::vector<std::string> names,
-                                          LeaseOptions options = {});
+  // With a `count` of up to 16, it takes the first so many that are free among up to 64 names, or
+  // none. Lease::name() says which.
+  Pending<std::vector<Lease>> acquire_all(std::vector<std::string> names, LeaseOptions options = {},
+                                          std::optional<std::size_t> count = {});
   // Takes over a transferred lease, with a new token and the limit that it had.
   Pending<Lease> redeem(Handle ticket, LeaseOptions options = {});
   // Takes over a lease from an earlier process, with no rival getting in between. The saved handle

@@ -60,6 +60,7 @@ class Lease {
   // Give it to whatever the lease protects, and have that refuse any token lower than one it has
   // seen. Nothing else can stop a holder that was paused between safe() and its next step.
   [[nodiscard]] Token token() const;
+  [[nodiscard]] const std::string& name() const;  // Empty if it was redeemed.
   // Save it where only this program's successor can read it, for Client::adopt(). The handle is
   // `saved`, so it cannot end the lease while this Lease is safe. A forked child gets an empty one.
   [[nodiscard]] Handle handle() const;

@@ -324,7 +324,7 @@ typedef struct tidelock_terms {
 #define TIDELOCK_TERMS_INIT \
   { .size = sizeof(tidelock_terms), .ttl_ms = 10000, .limit = 1, .auto_renew = true }
 
-/* These five fill lease_count. For TIDELOCK_BUSY without a wait, names[0] says who is in the way.
+/* These six fill lease_count. For TIDELOCK_BUSY without a wait, names[0] says who is in the way.
  *
  * A name is 1 to 255 bytes of printable ASCII without spaces. Waiters are served in the order that
  * they came. A client has one lease or one place in line for a name, whichever thread asks. A
@@ -335,6 +335,10 @@ tidelock_call* tidelock_acquire(tidelock_client* client, const char* name,
 /* Up to 16 names, all or none, without waiting. The leases are independent, and in that order. */
 tidelock_call* tidelock_acquire_all(tidelock_client* client, const char* const* names, size_t count,
                                     const tidelock_terms* terms);
+/* The first `wanted` that are free among up to 64 names, or none, without waiting. `wanted` is from
+ * 1 to 16. tidelock_lease_name says which they are. */
+tidelock_call* tidelock_acquire_some(tidelock_client* client, const char* const* names,
+                                     size_t count, size_t wanted, const tidelock_terms* terms);
 /* Takes over a transferred lease, with a new token and the limit that it had. */
 tidelock_call* tidelock_redeem(tidelock_client* client, tidelock_handle ticket,
                                const tidelock_terms* terms);
@@ -364,6 +368,8 @@ typedef enum tidelock_standing {
 /* The fencing token. Give it to whatever the lease protects, and have that refuse any token lower
  * than one it has seen. Nothing else can stop a holder that is paused just after a check. */
 uint64_t tidelock_lease_token(const tidelock_lease* lease);
+/* It lasts as long as the lease's object, and is empty if the lease was redeemed. */
+const char* tidelock_lease_name(const tidelock_lease* lease);
 int64_t tidelock_lease_ttl_ms(const tidelock_lease* lease);
 /* Save it for this program's successor, to adopt. The handle is `saved`, so it cannot
  * renew, release, transfer or hand off the lease. A forked child gets a handle of zeros. */

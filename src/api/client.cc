@@ -96,6 +96,20 @@ Pending<T> acquire_as(Engine& engine, std::string name, LeaseOptions options,
   });
 }
 
+Pending<std::vector<Lease>> acquire_some(Engine& engine, std::vector<std::string> names,
+                                         std::size_t count, LeaseOptions options) {
+  const leases::AcquireSome some{
+      {std::move(names)},
+      std::vector<leases::Secret>(std::min(count, leases::kMaxMembers + 1)),
+      api::to_wire(options)};
+  const Operation checked = with_condition(some, options);
+  return api::begin_if_valid<std::vector<Lease>>(
+      engine, checked,
+      [&engine, some, options = std::move(options)](const auto& meeting, Instant now) {
+        engine.acquirer().acquire_some(some, now, claim(engine, options, meeting));
+      });
+}
+
 template <class T>
 Pending<T> refuse_to_wait(Engine& engine) {
   return api::invalid<T>(engine, "only acquire can wait; leave the wait at zero");
@@ -173,9 +187,11 @@ Pending<Leadership> Client::campaign(std::string name, CampaignOptions options) 
 }
 
 Pending<std::vector<Lease>> Client::acquire_all(std::vector<std::string> names,
-                                                LeaseOptions options) {
+                                                LeaseOptions options,
+                                                std::optional<std::size_t> count) {
   Engine& engine = *engine_;
   if (options.wait != 0ms) return refuse_to_wait<std::vector<Lease>>(engine);
+  if (count) return acquire_some(engine, std::move(names), *count, std::move(options));
   leases::AcquireAll all{.terms = api::to_wire(options)};
   for (const std::string& name : names) all.members.push_back({name});
   const Operation checked = with_condition(std::move(all), options);

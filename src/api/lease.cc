@@ -68,6 +68,8 @@ Lease::~Lease() = default;
 
 Token Lease::token() const { return state_->handle.token.value; }
 
+const std::string& Lease::name() const { return state_->holding->belief().name; }
+
 Handle Lease::handle() const {
   return state_->engine->inherited() ? Handle{} : api::to_saved(state_->handle);
 }

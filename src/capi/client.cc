@@ -175,6 +175,13 @@ tidelock_call* tidelock_acquire_all(tidelock_client* client, const char* const* 
   });
 }
 
+tidelock_call* tidelock_acquire_some(tidelock_client* client, const char* const* names,
+                                     size_t count, size_t wanted, const tidelock_terms* terms) {
+  return capi::claim_with(*client, terms, [&](LeaseOptions options, tidelock_call&) {
+    return client->client.acquire_all({names, names + count}, std::move(options), wanted);
+  });
+}
+
 tidelock_call* tidelock_redeem(tidelock_client* client, tidelock_handle ticket,
                                const tidelock_terms* terms) {
   return capi::claim_with(*client, terms, [&](LeaseOptions options, tidelock_call& call) {

@@ -35,6 +35,8 @@ tidelock_lease* tidelock_take_lease(tidelock_call* call, size_t index) {
 
 uint64_t tidelock_lease_token(const tidelock_lease* lease) { return lease->lease.token(); }
 
+const char* tidelock_lease_name(const tidelock_lease* lease) { return lease->lease.name().c_str(); }
+
 int64_t tidelock_lease_ttl_ms(const tidelock_lease* lease) {
   return lease->lease.state().ttl.count();
 }

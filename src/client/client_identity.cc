@@ -203,6 +203,11 @@ void Client::give_back_unresolved(const Task& task, Instant now) {
       [&](const leases::AcquireAll& all) {
         for (const auto& [name, secret] : all.members) release(name, secret);
       },
+      [&](const leases::AcquireSome& some) {
+        for (const Bytes& name : some.candidates.names) {
+          for (const leases::Secret secret : some.secrets) release(name, secret);
+        }
+      },
       [&](const leases::Confirm& turn) {
         if (task.turns_name) release(*task.turns_name, turn.place.secret);
       },

@@ -33,9 +33,25 @@ Handles handles_won(const leases::Operation& operation, const leases::Result& re
               win(got.tokens[i], asked.members[i].secret);
             }
           },
+          [&](const AcquireSome& asked, const GrantedAll& got) {
+            for (const Token token : got.tokens) {
+              if (token != Token{} && won.size() < asked.secrets.size())
+                win(token, asked.secrets[won.size()]);
+            }
+          },
           [](const auto&, const auto&) {}},
       operation, result);
   return won;
+}
+
+std::vector<Bytes> names_won(const leases::AcquireSome* asked, const leases::Result& result) {
+  const auto* got = std::get_if<leases::GrantedAll>(&result);
+  std::vector<Bytes> names;
+  if (asked == nullptr || got == nullptr) return names;
+  for (std::size_t i = 0; i < std::min(got->tokens.size(), asked->candidates.names.size()); ++i) {
+    if (got->tokens[i] != leases::Token{}) names.push_back(asked->candidates.names[i]);
+  }
+  return names;
 }
 
 }  // namespace tidelock::client

@@ -107,6 +107,16 @@ class Fields {
             value()};
   }
 
+  // Of all the names, unless there is a count.
+  leases::LeaseOperation acquire_all() {
+    refuse_null("count");
+    const std::uint64_t count = number("count", UINT64_MAX, leases::kMaxMembers);
+    if (count == UINT64_MAX) return leases::AcquireAll{members(), terms()};
+    leases::AcquireSome some{{}, std::vector<leases::Secret>(count), terms()};
+    for (auto& member : members()) some.candidates.names.push_back(std::move(member.name));
+    return some;
+  }
+
   std::vector<leases::AcquireAll::Member> members() {
     const nlohmann::json names = take("names");
     if (!names.is_array()) invalid("names must be an array of strings");

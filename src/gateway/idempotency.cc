@@ -22,6 +22,9 @@ void set_secrets(leases::LeaseOperation& operation, auto next) {
                  [&](leases::AcquireAll& all) {
                    for (auto& member : all.members) member.secret = {next()};
                  },
+                 [&](leases::AcquireSome& some) {
+                   for (leases::Secret& secret : some.secrets) secret = {next()};
+                 },
                  [&](leases::Transfer& transfer) { transfer.ticket_secret = {next()}; },
                  [&](leases::Redeem& redeem) { redeem.secret = {next()}; },
                  [&](leases::Preempt& preempt) { preempt.acquire.secret = {next()}; },

@@ -526,7 +526,17 @@ components:
       additionalProperties: false
       required: [names]
       properties:
-        names: {type: array, minItems: 1, maxItems: 16, items: {$ref: '#/components/schemas/Name'}}
+        names:
+          description: Up to 16, or up to 64 with a count.
+          type: array
+          minItems: 1
+          maxItems: 64
+          items: {$ref: '#/components/schemas/Name'}
+        count:
+          description: Take only the first so many names that are free, or else none.
+          type: integer
+          minimum: 1
+          maximum: 16
         ttl_ms: {$ref: '#/components/schemas/Ttl'}
         limit: {$ref: '#/components/schemas/Limit'}
         value: {$ref: '#/components/schemas/Value'}
@@ -694,8 +704,10 @@ components:
 
     GrantedLease:
       type: object
+      description: It has a name if the request had a count.
       required: [token, handle, saved_handle]
       properties:
+        name: {$ref: '#/components/schemas/Name'}
         token: {$ref: '#/components/schemas/Decimal'}
         handle: {$ref: '#/components/schemas/Handle'}
         saved_handle: {$ref: '#/components/schemas/Handle'}

@@ -29,10 +29,7 @@ constexpr auto kWrites = std::to_array<Route<Posted>>({
        return leases::Acquire{in.text("name"), {}, in.terms(), in.wait()};
      }},
     {"/v1/release", [](Fields& in) -> Posted { return leases::Release{in.handle("handle")}; }},
-    {"/v1/acquire-all",
-     [](Fields& in) -> Posted {
-       return leases::AcquireAll{in.members(), in.terms()};
-     }},
+    {"/v1/acquire-all", [](Fields& in) -> Posted { return in.acquire_all(); }},
     {"/v1/transfer", [](Fields& in) -> Posted { return leases::Transfer{in.handle("handle")}; }},
     {"/v1/redeem",
      [](Fields& in) -> Posted {

@@ -91,6 +91,7 @@ Json name_json(const NameInfo& lease) {
 struct Responder {
   std::span<const leases::Handle> won;
   Duration waited;
+  std::span<const Bytes> names;
 
   // `waited` is by the gateway's clock, so it loses the same share to drift as the TTL does.
   [[nodiscard]] Json timed(Json json, Millis ttl) const {
@@ -111,6 +112,7 @@ struct Responder {
   http::Response operator()(const leases::GrantedAll& granted) const {
     Json all = Json::array();
     for (const leases::Handle handle : won) all.push_back(lease_json(handle));
+    for (std::size_t i = 0; i < std::min(won.size(), names.size()); ++i) all[i]["name"] = names[i];
     return json_response(timed({{"leases", std::move(all)}}, granted.ttl));
   }
   http::Response operator()(const leases::Renewed& renewed) const {
@@ -235,14 +237,14 @@ http::Response response_for(const Gang& gang) {
 }
 
 http::Response response_for(const leases::Result& result, std::span<const leases::Handle> won,
-                            Duration waited) {
+                            Duration waited, std::span<const Bytes> names) {
   // A native client of the same principal could have recorded any result under an idempotency key.
   const bool needs_handle = std::holds_alternative<leases::Granted>(result) ||
                             std::holds_alternative<leases::Adopted>(result) ||
                             std::holds_alternative<leases::AdoptionPending>(result) ||
                             std::holds_alternative<leases::Transferred>(result);
   if (needs_handle && won.empty()) return error_response(unexpected_answer());
-  return std::visit(Responder{won, waited}, result);
+  return std::visit(Responder{won, waited, names}, result);
 }
 
 http::Response response_for(const leases::Record& record) {

@@ -21,10 +21,11 @@ namespace tidelock::gateway {
 [[nodiscard]] http::Response waiters_response(const leases::Inspected& inspected);
 
 // `won` has the handles that the result grants. The write was first sent no sooner than `waited`
-// after the caller's request arrived, so that time does not shorten the lease.
+// after the caller's request arrived, so that time does not shorten the lease. `names` are
+// those that the service chose for `won`, if it did.
 [[nodiscard]] http::Response response_for(const leases::Result& result,
                                           std::span<const leases::Handle> won = {},
-                                          Duration waited = {});
+                                          Duration waited = {}, std::span<const Bytes> names = {});
 
 [[nodiscard]] http::Response start_of_events(std::string events);
 // Server-sent events: one for each change or, if there is none, one for the watch's progress.

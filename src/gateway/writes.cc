@@ -129,7 +129,8 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     if (!idempotency_ && !won.empty() && has_waited_ && caller_.exchange->hung_up()) {
       return give_back(won.front());
     }
-    answer(response_for(result, won, waited));
+    const auto* some = std::get_if<leases::AcquireSome>(&operation_);
+    answer(response_for(result, won, waited, client::names_won(some, result)));
   }
 
   // This attempt or another has had a place in line, or may have.

@@ -23,6 +23,10 @@ std::size_t work_of_write(const Operation& operation) {
           [](const AcquireAll& all) {
             return 2 * std::clamp<std::size_t>(all.members.size(), 1, kMaxMembers);
           },
+          [](const AcquireSome& some) {
+            return 2 * std::clamp<std::size_t>(some.secrets.size(), 1, kMaxMembers) +
+                   std::min(some.candidates.names.size(), kMaxCandidates) / 4;
+          },
           [](const Relay& relay) -> std::size_t {
             return work_of_write(widen(relay.operation)) + (relay.key ? 1 : 0) +
                    (relay.condition ? 1 : 0);

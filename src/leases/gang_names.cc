@@ -28,8 +28,7 @@ std::uint64_t digest_of(const std::vector<Bytes>& names) {
 }  // namespace
 
 void pack_name(Bytes& packed, ByteView previous, ByteView name) {
-  const auto shared =
-      static_cast<std::size_t>(std::ranges::mismatch(name, previous).in1 - name.begin());
+  const std::size_t shared = shared_length(previous, name);
   wire::Pen pen(packed);
   wire::put(pen, shared);
   wire::put(pen, name.substr(shared));

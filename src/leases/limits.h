@@ -17,6 +17,7 @@ inline constexpr std::size_t kMaxValue = 256;
 inline constexpr std::size_t kMaxReason = 128;       // Of a cordon.
 inline constexpr std::size_t kMaxMembers = 16;       // Names in one AcquireAll,
 inline constexpr std::size_t kMaxMemberBytes = 700;  // and their total length.
+inline constexpr std::size_t kMaxCandidates = 64;    // In one AcquireSome, within the same length.
 
 inline constexpr std::size_t kMaxGang = 16'384;    // Members of one gang.
 inline constexpr std::size_t kMaxPartNames = 64;   // Of those in one request or answer,

@@ -27,7 +27,7 @@ struct Granted {
 };
 
 struct GrantedAll {
-  std::vector<Token> tokens;  // In the order of the members.
+  std::vector<Token> tokens;  // In the order of the members, or of the candidates.
   Millis ttl{};
 };
 

@@ -59,13 +59,15 @@ namespace tidelock::leases {
 
 [[nodiscard]] inline bool is_acquire(const LeaseOperation& operation) {
   return std::holds_alternative<Acquire>(operation) || std::holds_alternative<Preempt>(operation) ||
-         std::holds_alternative<AcquireAll>(operation);
+         std::holds_alternative<AcquireAll>(operation) ||
+         std::holds_alternative<AcquireSome>(operation);
 }
 
 [[nodiscard]] inline bool is_acquire(const Operation& operation) {
   if (const LeaseOperation* wrapped = wrapped_in(operation)) return is_acquire(*wrapped);
   return std::holds_alternative<Acquire>(operation) || std::holds_alternative<Preempt>(operation) ||
-         std::holds_alternative<AcquireAll>(operation);
+         std::holds_alternative<AcquireAll>(operation) ||
+         std::holds_alternative<AcquireSome>(operation);
 }
 
 }  // namespace tidelock::leases

@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/strong.h"
 #include "leases/actor.h"
+#include "leases/candidates.h"
 #include "leases/limits.h"
 #include "leases/principal.h"
 #include "leases/record_operations.h"
@@ -61,6 +62,14 @@ struct AcquireAll {
     Secret secret;
   };
   std::vector<Member> members;
+  Terms terms;
+};
+
+// Takes the first of the candidates that can be had at once, one for each secret, or else none.
+// GrantedAll, with a zero token for each that it has left; or Busy for one that was in the way.
+struct AcquireSome {
+  Candidates candidates;
+  std::vector<Secret> secrets;
   Terms terms;
 };
 
@@ -229,9 +238,9 @@ struct GangStep {
   std::variant<Begin, Add, Confirm, Cancel> step;
 };
 
-using LeaseOperation =
-    std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem, Revoke, ClearLine,
-                 HandOff, Adopt, SetValue, Cordon, Uncordon, Preempt, GangStep, RecordWrite>;
+using LeaseOperation = std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem,
+                                    Revoke, ClearLine, HandOff, Adopt, SetValue, Cordon, Uncordon,
+                                    Preempt, GangStep, RecordWrite, AcquireSome>;
 
 struct Condition {  // Met when a Validate would say that the token is current.
   Bytes name;
@@ -282,7 +291,7 @@ struct Relay {
 using Operation =
     std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem, Revoke, Resolve,
                  Administer, ClearLine, ShortenWait, Relay, HandOff, Adopt, SetValue, Cordon,
-                 Uncordon, Preempt, Conditional, GangStep, RecordWrite>;
+                 Uncordon, Preempt, Conditional, GangStep, RecordWrite, AcquireSome>;
 
 // Requests.
 

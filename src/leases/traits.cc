@@ -30,6 +30,7 @@ struct TraitsOf {
 
   Traits operator()(const Acquire&) const { return {}; }
   Traits operator()(const AcquireAll&) const { return {}; }
+  Traits operator()(const AcquireSome&) const { return {}; }
   Traits operator()(const Preempt&) const { return {}; }
   Traits operator()(const Revoke&) const { return {}; }
   Traits operator()(const ClearLine&) const { return {}; }

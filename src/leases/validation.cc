@@ -79,6 +79,32 @@ Problem in_members(const std::vector<AcquireAll::Member>& members) {
                      kMaxMemberBytes);
 }
 
+Problem in_candidates(const AcquireSome& some) {
+  const std::vector<Bytes>& names = some.candidates.names;
+  if (names.empty() || names.size() > kMaxCandidates) {
+    return fmt::format("{} names were given; with a count, give 1 to {}, such as a random sample",
+                       names.size(), kMaxCandidates);
+  }
+  const std::size_t most = std::min(names.size(), kMaxMembers);
+  if (some.secrets.empty() || some.secrets.size() > most) {
+    return fmt::format("for these names, the count must be from 1 to {}", most);
+  }
+  std::vector<ByteView> sorted(names.begin(), names.end());
+  std::ranges::sort(sorted);
+  for (const ByteView name : sorted) {
+    if (Problem problem = in_name(name)) return problem;
+  }
+  if (const auto twice = std::ranges::adjacent_find(sorted); twice != sorted.end()) {
+    return fmt::format("the name {} is given twice; give each once", *twice);
+  }
+  const std::size_t size = wire::encode(some.candidates).size();
+  if (size <= kMaxMemberBytes) return {};
+  return fmt::format(
+      "the names take {} bytes, without the start that each shares with the one before; at most {} "
+      "are allowed, so give fewer",
+      size, kMaxMemberBytes);
+}
+
 Problem in_policy(const Policy& policy) {
   std::size_t total = 0;
   for (const Permit& permit : policy.permits) {
@@ -194,6 +220,9 @@ Problem find_problem(const Operation& operation, const Limits& limits) {
           [&](const Preempt& preempt) { return in_acquire(preempt.acquire, limits, 1ms); },
           [&](const AcquireAll& all) {
             return first_of({in_members(all.members), in_terms(all.terms, limits)});
+          },
+          [&](const AcquireSome& some) {
+            return first_of({in_candidates(some), in_terms(some.terms, limits)});
           },
           [&](const Renew& renew) {
             return renew.ttl == 0ms ? Problem{} : in_ttl(renew.ttl, limits);

@@ -57,7 +57,9 @@ int run(int argc, char** argv) {
   fight->add_option("--seed", seed, "Chooses the calls");
   fight->add_flag("--keeper", with_keeper, "Also leave hundreds of leases to keep-alives");
   fight->add_flag("--successors", with_successors, "Also adopt, preempt and cordon");
-  fight->add_flag("--records", with_records, "Also swap records, in a space named audit");
+  fight->add_flag(
+      "--records", with_records,
+      "Also use cluster version 4: swap records, in a space named audit, and take some names");
   Holding holding;
   CLI::App* hold = add_client("hold", "Keep leases until SIGTERM", [&](History& history) {
     holding.author = author;

@@ -26,6 +26,10 @@ class Stepper {
   std::string answer(const std::string& call, const std::vector<std::string>& words) {
     const LeaseOptions terms{.ttl = 120s, .wait = 600s};
     if (call == "wait") return keep(client_.acquire(words[0], terms).wait());
+    if (call == "some") {
+      Result<std::vector<Lease>> won = client_.acquire_all(words, {.ttl = terms.ttl}, 1).wait();
+      return won ? keep(std::move(won.value().at(0))) : code_of(won.failure());
+    }
     if (call == "preempt") {
       return keep(client_.preempt(words[0], terms, std::stoull(words[1])).wait());
     }

@@ -104,6 +104,10 @@ TEST_F(LeaseCommands, NamesCanBeSharedTakenTogetherAndListed) {
   run("acquire-all gang/0 pool --shared", 1);
   run("acquire-all $(seq -f gang/%02g 16) --ttl 1h --value " + std::string(200, 'v'));
 
+  EXPECT_EQ(run("acquire-all $(seq -f gang/%02g 16) spare unused --count 1")["name"], "spare");
+  run("acquire-all pool gang/01 unused --count 2", 1);
+  run("acquire-all pool unused --count 3", 2);
+
   Command list = start("list gang/");
   for (int i = 1; i <= 16; ++i) EXPECT_EQ(list.next_line()["name"], fmt::format("gang/{:02}", i));
   EXPECT_TRUE(list.next_line().is_null());

@@ -252,6 +252,8 @@ class Callers : private nopaxos::OutputSink {
     if (below(4) == 1) return schedulers_operation();
     switch (below(11)) {
       case 1:
+        if (below(3) == 1)
+          return AcquireSome{{{name(), name(), name()}}, std::vector(below(4), secret()), terms()};
         return AcquireAll{{{name(), secret()}, {name(), secret()}}, terms()};
       case 2:
         return Confirm{handle()};

@@ -137,6 +137,10 @@ class Operations(WithGateway):
         must("acquire-all", names=["m/1", "m/2"], ttl_ms=LONG, limit=2, value="v")
         both = must("acquire-all", names=["m/2", "m/3"], ttl_ms=LONG, limit=2, value_base64="")
         must("release", handle=both["leases"][1]["handle"])
+        some = must("acquire-all", names=["m/0", "n/1", "m/1", "n/2", "n/3"], count=2)["leases"]
+        self.assertEqual([lease["name"] for lease in some], ["n/1", "n/2"])
+        for lease in some:
+            must("release", handle=lease["handle"])
         page = must("list", prefix="m/", after="m/0")
         self.assertEqual(
             [(n["name"], n["holder_count"]) for n in page["names"]], [("m/1", 1), ("m/2", 2)]

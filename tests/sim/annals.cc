@@ -55,6 +55,16 @@ void Annals::on_operation(const Operation& operation, const Result& result) {
           admit(got.tokens[i], {ask.members[i].name, {}, ask.terms});
         }
       },
+      [&](const AcquireSome& ask, const GrantedAll& got) {
+        const std::vector<Bytes>& names = ask.candidates.names;
+        const auto left = static_cast<std::size_t>(std::ranges::count(got.tokens, Token{}));
+        require(got.tokens.size() == names.size() && left == names.size() - ask.secrets.size(),
+                "a call for some names gets as many as it asked for", ask, got);
+        for (std::size_t i = 0; i < names.size(); ++i) {
+          if (got.tokens[i] != Token{}) admit(got.tokens[i], {names[i], {}, ask.terms});
+        }
+        if (got.tokens.front() == Token{}) probes_.hit("candidate passed over");
+      },
       [&](const Confirm& ask, const Granted& got) {
         admit(got.token, waiters_.at(ask.place.token), reserved_.erase(ask.place.token) > 0);
       },

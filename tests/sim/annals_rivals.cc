@@ -24,6 +24,9 @@ void Annals::note_rivals(const Operation& operation) {
       [&](const AcquireAll& ask) {
         for (const auto& member : ask.members) note_rival(member.name);
       },
+      [&](const AcquireSome& ask) {
+        for (const Bytes& name : ask.candidates.names) note_rival(name);
+      },
       [&](const Confirm& ask) {
         if (waiters_.contains(ask.place.token)) note_rival(waiters_.at(ask.place.token).name);
       },

@@ -72,6 +72,14 @@ CallPtr ClientHost::acquire_all(std::vector<Bytes> names, const Wish& wish) {
   return call;
 }
 
+CallPtr ClientHost::acquire_some(std::vector<Bytes> names, std::size_t count, const Wish& wish) {
+  const auto call = open_call();
+  running_->acquirer.acquire_some(
+      {{std::move(names)}, std::vector<leases::Secret>(count), terms_of(wish)}, now(),
+      claim_for(call, wish));
+  return call;
+}
+
 CallPtr ClientHost::redeem(leases::Handle ticket, const client::Belief& former,
                            leases::Millis ttl) {
   const auto call = open_call();

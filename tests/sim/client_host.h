@@ -70,6 +70,7 @@ class ClientHost final : public Process, private client::Link, private client::O
   void count_in(Traffic& traffic) { traffic_ = &traffic; }
 
   CallPtr acquire(Bytes name, const Wish& wish = {});
+  CallPtr acquire_some(std::vector<Bytes> names, std::size_t count, const Wish& wish);
   CallPtr acquire_all(std::vector<Bytes> names, const Wish& wish);
   CallPtr redeem(leases::Handle ticket, const client::Belief& former, leases::Millis ttl);
   CallPtr preempt(Bytes name, std::optional<leases::Token> victim, const Wish& wish);

@@ -40,6 +40,7 @@ inline constexpr auto kProbeNames = std::to_array<std::string_view>({
     "place kept alive",
     "turn told by keep-alive",
     "ticket redeemed",
+    "candidate passed over",
     "gang granted",
     "adopted with its token",
     "adopted with a new token",

@@ -138,6 +138,10 @@ PyObject* token(tidelock_lease* lease, PyObject*) {
   return PyLong_FromUnsignedLongLong(tidelock_lease_token(lease));
 }
 
+PyObject* lease_name(tidelock_lease* lease, PyObject*) {
+  return from_text(tidelock_lease_name(lease));
+}
+
 PyObject* ttl(tidelock_lease* lease, PyObject*) {
   return PyFloat_FromDouble(seconds_in(tidelock_lease_ttl_ms(lease)));
 }
@@ -179,6 +183,7 @@ PyObject* publish(tidelock_lease* lease, PyObject* word) {
 using Lease = Methods<tidelock_lease>;
 std::array lease_methods{
     Lease::def<token>("token", METH_NOARGS),
+    Lease::def<lease_name>("name", METH_NOARGS),
     Lease::def<ttl>("ttl", METH_NOARGS),
     Lease::def<lease_safe_until>("safe_until", METH_NOARGS),
     Lease::def<standing>("standing", METH_NOARGS),
@@ -277,6 +282,14 @@ PyObject* acquire_all(tidelock_client* client, PyObject* tuple, const tidelock_t
   std::vector<const char*> names;
   if (to_names(tuple, &names) == 0) return nullptr;
   return box(tidelock_acquire_all(client, names.data(), names.size(), &terms));
+}
+
+PyObject* acquire_some(tidelock_client* client, PyObject* names_and_count,
+                       const tidelock_terms& terms) {
+  std::vector<const char*> names;
+  std::uint64_t wanted = 0;
+  if (!parse(names_and_count, "O&O&", to_names, &names, to_unsigned, &wanted)) return nullptr;
+  return box(tidelock_acquire_some(client, names.data(), names.size(), wanted, &terms));
 }
 
 PyObject* redeem(tidelock_client* client, PyObject* handle, const tidelock_terms& terms) {
@@ -399,6 +412,7 @@ using Client = Methods<tidelock_client>;
 std::array client_methods{
     Client::def<claim<acquire>>("acquire"),
     Client::def<claim<acquire_all>>("acquire_all"),
+    Client::def<claim<acquire_some>>("acquire_some"),
     Client::def<claim<redeem>>("redeem"),
     Client::def<claim<adopt>>("adopt"),
     Client::def<claim<preempt>>("preempt"),

@@ -34,6 +34,25 @@ def name(request: pytest.FixtureRequest) -> str:
     return f"python/{request.node.name}"
 
 
+def test_a_count_takes_the_first_free_names(client: Client, name: str) -> None:
+    gpus = [f"{name}/{index}" for index in range(4)]
+
+    async def take_one() -> str:
+        async with AsyncClient(patient()) as other:
+            (lease,) = await other.acquire_all(gpus, count=1)
+            return lease.name
+
+    with client.acquire(gpus[1]):
+        two = client.acquire_all(gpus, count=2)
+        assert [lease.name for lease in two] == [gpus[0], gpus[2]]
+        with pytest.raises(errors.BusyError):
+            client.acquire_all(gpus, count=2)
+        assert asyncio.run(take_one()) == gpus[3]
+    for count in 0, 5, -1:
+        with pytest.raises(errors.InvalidError):
+            client.acquire_all(gpus, count=count)
+
+
 def await_counts(client: Client, name: str, holders: int, waiters: int = 0) -> None:
     eventually(lambda: ((i := client.get(name)).holder_count, i.waiter_count) == (holders, waiters))
 

@@ -208,6 +208,7 @@ class Client:
         self,
         names: Iterable[str],
         *,
+        count: int | None = None,
         ttl: float = 10,
         limit: int = 1,
         value: bytes = b"",
@@ -215,10 +216,12 @@ class Client:
         if_held: Condition | None = None,
     ) -> list[Lease]:
         members = gang(names)
-        call = self._start(
-            self._native.acquire_all, members, ttl, 0, limit, value, auto_renew, if_held
-        )
-        return _finish(call, lambda won: [self._lease(won, i) for i in range(len(members))])
+        terms = ttl, 0, limit, value, auto_renew, if_held
+        if count is None:
+            call = self._start(self._native.acquire_all, members, *terms)
+        else:
+            call = self._start(self._native.acquire_some, (members, count), *terms)
+        return _finish(call, lambda won: [self._lease(won, i) for i in range(count or len(members))])
 
     def redeem(
         self,

@@ -51,6 +51,11 @@ class Holding:
         return self._native.token()
 
     @property
+    def name(self) -> str:
+        """Empty if the lease was redeemed."""
+        return self._native.name()
+
+    @property
     def handle(self) -> Handle:
         """Save its text where only this program's successor can read it, for `adopt`.
 

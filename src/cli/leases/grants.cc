@@ -209,7 +209,7 @@ struct Granting {
     // Closing can take a second, which would make safe_for_ms stale before the command returns.
     if (!hold) client.reset();
     for (std::size_t i = 0; i < leases.size(); ++i) {
-      Json line = names.empty() ? Json::object() : Json{{"name", names[i]}};
+      Json line = names.empty() ? Json::object() : Json{{"name", leases[i].name()}};
       line["token"] = leases[i].token();
       line["safe_for_ms"] = millis_until(safe_until[i]);
       if (!hold || shows_handle) line["handle"] = handles[i].text();
@@ -249,16 +249,19 @@ struct Campaign : Acquire {
 
 struct AcquireAll : Granting {
   std::vector<std::string> names;
+  std::optional<std::size_t> count;
 
   void declare(CLI::App& app) {
-    app.add_option("names", names, "Up to 16")->required();
+    app.add_option("names", names, "Up to 16, or up to 64 with --count")->required();
+    app.add_option("--count", count, "Take only the first so many that are free, or else none")
+        ->check(CLI::Range(std::size_t{1}, leases::kMaxMembers));
     add_sharing(app, terms);
     declare_terms(app);
   }
   [[nodiscard]] Exit run(const Options& options) const {
     return obtain<std::vector<Lease>>(options, names,
                                       [this](Client& client, const LeaseOptions& asked) {
-                                        return client.acquire_all(names, asked);
+                                        return client.acquire_all(names, asked, count);
                                       });
   }
 };

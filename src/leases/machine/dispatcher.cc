@@ -116,14 +116,14 @@ void Dispatcher::patrol_home(std::size_t steps) {
 
 void Dispatcher::span_lanes(const Write& write, const Account& account, Client& client) {
   Lanes& lanes = state_.lanes;
-  SpanningTask task{std::get<AcquireAll>(write.operation), write.client, request_, &account,
+  SpanningTask task{SpanningTask::request_of(write.operation), write.client, request_, &account,
                     client.host};
-  for (const AcquireAll::Member& member : task.request.members)
-    task.tokens.push_back(lanes.reserve_token(ClaimTables::side_of(ByteView(member.name))));
+  for (const ByteView name : task.request.candidates.names)
+    task.tokens.push_back(lanes.reserve_token(ClaimTables::side_of(name)));
   const Merger::Store use{request_, &client, write.client, write.number};
   const PrincipalId owner = principal_of(request_->caller.credential);
   if (defers_ && lanes.surely_admit(task.first_lane(), owner, account.policy.quota,
-                                    /*may_wait=*/false, task.tokens.size())) {
+                                    /*may_wait=*/false, task.request.secrets.size())) {
     open_->last = std::move(task);
     open_->steps.emplace_back(kHomeLane, use);
     return hand_over();

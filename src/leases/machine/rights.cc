@@ -71,6 +71,12 @@ struct Guard {
     }
     return {};
   }
+  Denial operator()(const AcquireSome& some) const {
+    for (const Bytes& name : some.candidates.names) {
+      if (Denial denial = need(Right::kHold, name)) return denial;
+    }
+    return {};
+  }
   Denial operator()(const Confirm& confirm) const {
     const Claim* place = claims.find(confirm.place.token);
     const bool preempts = place != nullptr && place->secret == confirm.place.secret &&

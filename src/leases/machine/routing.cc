@@ -54,6 +54,10 @@ LaneNumber gather(const Operation& operation, ClaimTables& tables) {
         for (const auto& member : all.members) call_home(member.name);
         return kHomeLane;
       },
+      [&](const AcquireSome& some) {
+        std::ranges::for_each(some.candidates.names, call_home);
+        return kHomeLane;
+      },
       [&](const GangStep& step) {
         call_gang_home(step, tables);
         return kHomeLane;

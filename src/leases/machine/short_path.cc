@@ -88,11 +88,8 @@ static_assert(kIsAt<Request, 0, Write> && kIsAt<Request, kKeepAliveTag, KeepAliv
 
 bool ShortPath::try_to_span(State& state, Dispatcher& dispatcher, const Account& account,
                             const nopaxos::Caller& caller, const Write& write) {
-  const auto& all = std::get<AcquireAll>(write.operation);
-  const auto is_home = [&](const auto& member) {
-    return state.tables.lane_of(ByteView(member.name)) == kHomeLane;
-  };
-  if (std::ranges::any_of(all.members, is_home) || !state.lanes.has_spare_tokens()) return false;
+  if (SpanningTask::needs_home(write.operation, state.tables) || !state.lanes.has_spare_tokens())
+    return false;
   const Client* found = state.clients.by_id().find(write.client);
   if (found == nullptr || found->guest) return false;
   Client* client = state.clients.begin_write(caller, account.policy.quota, *found, write.number,

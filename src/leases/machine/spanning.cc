@@ -1,8 +1,22 @@
 #include "leases/machine/spanning.h"
 
+#include <algorithm>
+
 #include "leases/encode_result.h"
 
 namespace tidelock::leases {
+
+bool SpanningTask::needs_home(const Operation& operation, const ClaimTables& tables) {
+  const auto is_home = [&](ByteView name) { return tables.lane_of(name) == kHomeLane; };
+  if (const auto* all = std::get_if<AcquireAll>(&operation))
+    return std::ranges::any_of(all->members, is_home, &AcquireAll::Member::name);
+  return std::ranges::any_of(std::get<AcquireSome>(operation).candidates.names, is_home);
+}
+
+AcquireSome SpanningTask::request_of(const Operation& operation) {
+  const auto* all = std::get_if<AcquireAll>(&operation);
+  return all != nullptr ? as_some(*all) : std::get<AcquireSome>(operation);
+}
 
 ByteView SpanningTask::run(const Lanes& lanes, const Holdings& elsewhere, Bytes& out) const {
   const auto lane_of = [&](std::size_t member) -> Lane& {
@@ -23,7 +37,7 @@ ByteView SpanningTask::run(const Lanes& lanes, const Holdings& elsewhere, Bytes&
   const auto registrar_of = [&](std::size_t member) -> Registrar& {
     return lane_of(member).registrar;
   };
-  encode_result(registrar_of(0).acquire_all(who, request, registrar_of, grant), out);
+  encode_result(registrar_of(0).acquire_some(who, request, registrar_of, grant), out);
   return out;
 }
 

@@ -80,7 +80,9 @@ void Contender::contend() {
 
 void Contender::contend_for_two() {
   const unsigned number = dice_.below(kNames - 1);
-  for (Held& held : witness_.acquire_all({name(number), name(number + 1)}, terms())) {
+  const std::vector names{name(number), name(number + 1)};
+  for (Held& held : has_version_4_&& dice_.one_in(3) ? witness_.acquire_some(names, 1, terms())
+                                                     : witness_.acquire_all(names, terms())) {
     use(std::move(held));
   }
 }

@@ -10,7 +10,8 @@ namespace tidelock::audit {
 // One thread of a program that uses leases in every way, and writes down when it believed in them.
 class Contender {
  public:
-  Contender(Witness& witness, std::uint64_t seed) : witness_(witness), dice_(seed) {}
+  Contender(Witness& witness, std::uint64_t seed, bool has_version_4)
+      : witness_(witness), dice_(seed), has_version_4_(has_version_4) {}
 
   void act();
 
@@ -29,6 +30,7 @@ class Contender {
 
   Witness& witness_;
   Dice dice_;
+  bool has_version_4_;
   std::vector<Claim> kept_;
 };
 

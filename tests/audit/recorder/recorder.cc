@@ -99,9 +99,11 @@ void record(const std::filesystem::path& config_file, History& history, std::uin
     }
     Witness& witness = witnesses.emplace_back(options, history);
     for (int i = 0; i < kContendersPerClient; ++i) {
-      contenders.emplace_back([&witness, own_seed = dice.roll()](const std::stop_token& token) {
-        for (Contender contender(witness, own_seed); !token.stop_requested();) contender.act();
-      });
+      contenders.emplace_back(
+          [&witness, with_records, own_seed = dice.roll()](const std::stop_token& token) {
+            for (Contender contender(witness, own_seed, with_records); !token.stop_requested();)
+              contender.act();
+          });
     }
   }
   // It sees every grant, even one that is gone before anybody reads its name.

@@ -142,6 +142,34 @@ std::vector<Held> Witness::acquire_all(const std::vector<std::string>& names, Le
   return all;
 }
 
+// Likewise. It must have left no lease on a name that it has passed over.
+std::vector<Held> Witness::acquire_some(const std::vector<std::string>& names, std::size_t count,
+                                        LeaseOptions terms) {
+  terms.value = history_.unique_word();
+  const Record record = begin(label_, "acquire", {.terms = terms});
+  Result<std::vector<Lease>> result = client_.acquire_all(names, terms, count).wait();
+  std::vector<Record> grants;
+  if (result) std::ranges::transform(result.value(), std::back_inserter(grants), granted);
+  const Record ended = end(record, result);
+
+  std::vector<Held> won;
+  for (const std::string& name : names) {
+    Record part = ended;
+    part["name"] = name;
+    if (result && won.size() < count && result->at(won.size()).name() == name) {
+      part.update(grants.at(won.size()));
+      won.push_back(*note_grant(part, {name, terms}, std::move(result.value().at(won.size()))));
+      continue;
+    }
+    if (result || (result.failure().busy && result.failure().busy->name != name)) {
+      part.update(shown({}));
+      part["outcome"] = "not_executed";
+    }
+    history_.add(part);
+  }
+  return won;
+}
+
 std::optional<Held> Witness::redeem(const Claim& ticket) {
   Claim claim = ticket;
   claim.terms.value = history_.unique_word();

@@ -28,6 +28,8 @@ class Witness {
   Witness(const ClientOptions& options, History& history) : client_(options), history_(history) {}
 
   std::optional<Held> acquire(const std::string& name, LeaseOptions terms);
+  std::vector<Held> acquire_some(const std::vector<std::string>& names, std::size_t count,
+                                 LeaseOptions terms);
   std::vector<Held> acquire_all(const std::vector<std::string>& names, LeaseOptions terms);
   std::optional<Held> redeem(const Claim& ticket);
   void renew(Held& held, Millis ttl);

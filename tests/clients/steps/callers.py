@@ -1,6 +1,6 @@
 """Every kind of caller, behind one interface.
 
-A call is a line of words: "wait NAME", "preempt NAME TOKEN", "adopt HANDLE" or
+A call is a line of words: "wait NAME", "some NAME...", "preempt NAME TOKEN", "adopt HANDLE" or
 "redeem TICKET"; or, for the lease that the caller got last, "hand-off", "transfer", "gang NAME..."
 or "free-gang NAME..."; or "put SPACE KEY SIZE" of an absent key, or "delete SPACE KEY REVISION".
 Its answer is a failure's code, or "ok" and the ticket, or else the handle of that lease. The
@@ -139,6 +139,8 @@ class Python(Caller):
         match call:
             case "wait":
                 self._lease = await client.acquire(words[0], ttl=TTL, wait=WAIT)
+            case "some":
+                (self._lease,) = await client.acquire_all(words, count=1, ttl=TTL)
             case "preempt":
                 self._lease = await client.preempt(words[0], int(words[1]), ttl=TTL)
             case "adopt":
@@ -185,6 +187,7 @@ class Command(Caller):
         ttl, wait = f"--ttl={TTL}s", f"--wait={WAIT}s"
         arguments = {
             "wait": ["acquire", *rest, ttl, wait],
+            "some": ["acquire-all", *rest, "--count=1", ttl],
             "preempt": ["preempt", *rest[:1], "--token", *rest[1:], ttl],
             "adopt": ["adopt", *rest],
             "redeem": ["redeem", *rest, ttl],
@@ -246,6 +249,7 @@ class Http(Caller):
         except OSError:
             self.answers.put("unknown")
             return
+        answer |= answer.get("leases", [{}])[0]
         self._unanswered, self._handle = None, answer.get("handle", self._handle)
         self.answers.put(f"{answer.get('code', 'ok')} {answer.get('ticket', self._handle)}")
 
@@ -253,6 +257,8 @@ class Http(Caller):
         match () if self._unanswered else words:
             case ("wait", name):
                 self._ask("acquire", name=name, ttl_ms=TTL * 1000, wait_ms=WAIT * 1000)
+            case ("some", *names):
+                self._ask("acquire-all", names=names, count=1, ttl_ms=TTL * 1000)
             case ("preempt", name, token):
                 self._ask("preempt", name=name, token=token, ttl_ms=TTL * 1000)
             case ("adopt", handle):
@@ -292,7 +298,8 @@ KINDS = {
     # What a request with an idempotency key has won is kept for its retry.
     "gateway": Kind(Http, frozenset({"gives-back"})),
     "java": Kind(
-        lambda *given: Stepper(*given).start_java(), frozenset({"gives-back", "gangs", "records"})
+        lambda *given: Stepper(*given).start_java(),
+        frozenset({"gives-back", "gangs", "pools", "records"}),
     ),
     # A command that has exited can send nothing more, and its retry is another process.
     "command": Kind(Command, frozenset({"gives-back", "memory"})),

@@ -169,7 +169,7 @@ def main(pattern: str = "") -> bool:
         (situation, kind)
         for situation in (Situation(*line.split()) for line in lines if line[:1] not in "#")
         for kind in KINDS
-        if KINDS[kind].lacks.isdisjoint({situation.fault, situation.needs})
+        if KINDS[kind].lacks.isdisjoint({situation.fault, *situation.needs.split(",")})
         and re.search(pattern, title(situation, kind))
     ]
     subprocess.run([PROGRAM, "add-space", SPACE, "--timeout=60s"], check=True, capture_output=True)

@@ -95,6 +95,17 @@ class Preempt(Wait):
         return self.newest_place() > self.rivals_place
 
 
+class Some(Scene):
+    def set_up(self, own: Handle) -> list[str]:
+        taken = f"{self.name}-taken"
+        self.old = self.client.acquire(taken, ttl=TTL, auto_renew=False).detach()
+        return ["some", taken, self.name]
+
+    def check(self, won: Handle) -> None:
+        assert self.client.validate(self.name, won.token).current, "it is not the free name"
+        super().check(won)
+
+
 class Adopt(Scene):
     def set_up(self, own: Handle) -> list[str]:
         return ["adopt", self.hold(ADOPTED_TTL).text()]
@@ -221,6 +232,7 @@ class Delete(Put):
 
 SCENES: dict[str, type[Scene]] = {
     "wait": Wait,
+    "some": Some,
     "preempt": Preempt,
     "adopt": Adopt,
     "succeed": Succeed,

@@ -53,6 +53,20 @@ TEST_F(Api, ALeaseKeepsOthersOutUntilItIsDestroyed) {
   EXPECT_GT(waiting.wait()->token(), token);
 }
 
+TEST_F(Api, ACountTakesTheFirstFreeNamesAndSaysWhich) {
+  const Lease taken = bob.acquire("gpu/1").wait().value();
+  const std::vector<std::string> gpus{"gpu/0", "gpu/1", "gpu/2", "gpu/3"};
+  std::vector two = ada.acquire_all(gpus, {}, 2).wait().value();
+  ASSERT_EQ(two.size(), 2);
+  EXPECT_EQ(two[0].name() + two[1].name(), "gpu/0gpu/2");
+  EXPECT_TRUE(bob.validate("gpu/2", two[1].token()).wait()->current);
+  EXPECT_EQ(bob.acquire_all(gpus, {}, 2).wait().failure().code, Code::kBusy);
+  EXPECT_TRUE(two[1].release().wait());
+  EXPECT_TRUE(bob.acquire_all(gpus, {}, 2).wait());
+  for (const std::size_t count : {0UL, 5UL, SIZE_MAX})
+    EXPECT_EQ(ada.acquire_all(gpus, {}, count).wait().failure().code, Code::kInvalid);
+}
+
 TEST_F(Api, ALeaseThatNobodyCollectsIsReleased) {
   std::ignore = ada.acquire("printer", {.ttl = 1h});
   ada.acquire("scanner").wait().value();

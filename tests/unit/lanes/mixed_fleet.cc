@@ -102,6 +102,10 @@ Operation MixedFleet::rare_operation(Ask& ask) {
   if (kind <= 4) {
     ask.name = name();
     if (kind == 2) return Preempt{{ask.name, ask.secret, terms(), 500ms}};
+    if (below(3) == 0) {
+      return AcquireSome{
+          {{ask.name, name() + "/too", ask.name + "/or"}}, {ask.secret, {}}, terms()};
+    }
     return AcquireAll{{{ask.name, ask.secret}, {name() + "/too", {}}}, terms()};
   }
   ask.name = known.name;
@@ -170,7 +174,9 @@ void MixedFleet::take(const Ask& ask, const Result& result) {
       },
       [&](const Principal& team) { team_ = team.credential; },
       [&](const Granted& granted) { keep(granted.token); },
-      [&](const GrantedAll& granted) { keep(granted.tokens.front()); },
+      [&](const GrantedAll& granted) {
+        if (granted.tokens.front() != Token{}) keep(granted.tokens.front());
+      },
       [&](const Queued& queued) { keep(queued.place); },
       [&](const Transferred& transferred) { keep(transferred.ticket); },
       [&](const Adopted& adopted) { keep(adopted.token); },

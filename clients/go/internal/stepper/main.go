@@ -24,6 +24,12 @@ func (s *stepper) call(ctx context.Context, call string, words []string) (won st
 	switch call {
 	case "wait":
 		s.lease, err = s.client.Acquire(ctx, words[0], options)
+	case "some":
+		var leases map[string]*tidelock.Lease
+		leases, err = s.client.TryAcquireSome(ctx, words, 1, options)
+		for _, lease := range leases {
+			s.lease = lease
+		}
 	case "preempt":
 		victim, _ := strconv.ParseUint(words[1], 10, 64)
 		s.lease, err = s.client.Preempt(ctx, words[0], tidelock.Token(victim), options)

@@ -14,6 +14,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | [Lanes by name](lanes.md), and their two records in a snapshot | built |
 | Permanent records, committed in parts | [built](records.md), with [anchors](anchors.md). A part is an ordinary request. |
 | `AcquireSome` | [built](some-of-a-pool.md) |
+| The circumstances of an expiry or a preemption, in the history and its snapshot | [built](why-a-lease-ended.md) |
 | Compact `Forward`s and `Answers` | [built](#the-proxies-link). They store nothing, but wait for the version as any new message does. |
 | Messages in pieces, for a small MTU | [built](small-mtus.md). It needs no cluster version. |
 

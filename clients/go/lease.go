@@ -39,6 +39,8 @@ type Lease struct {
 
 	renewing atomic.Bool  // A call of Renew is under way, and will fall due.
 	askedAt  atomic.Int64 // An Instant, for yieldToRenewal.
+	// Renew was called since the last renewal, and before the doubt.
+	askedInTime atomic.Bool
 
 	// Only the holder of mu writes these three. A lease that is Held is read without mu, so that a
 	// preempted reader holds up no renewal.
@@ -55,10 +57,14 @@ type Lease struct {
 	ending   Standing      // Empty until it is Lost or GivenUp.
 	cause    error         // Why the last spell ended. Nil while it is Held.
 	fence    *fence        // Nil unless one is up.
+
+	trouble            Trouble
+	denied             bool // The last renewal was.
+	stalledWhenRenewed time.Duration
 }
 
 func (c *Client) newLease(handle Handle, ttl time.Duration, until Instant, autoRenew bool) *Lease {
-	l := &Lease{client: c, handle: handle, ttl: ttl}
+	l := &Lease{client: c, handle: handle, ttl: ttl, stalledWhenRenewed: c.session.stalls.total(Now())}
 	l.until.Store(int64(until))
 	if autoRenew {
 		l.upkeep = &upkeep{lease: l, notBefore: longAgo}
@@ -73,7 +79,7 @@ func (l *Lease) Token() Token { return l.handle.Token }
 
 // Context is cancelled as soon as the lease is anything but Held. That normally leaves a quarter of
 // the TTL to wind down. If the lease returns to Held, a later call gives a new context. From Go 1.20
-// on, context.Cause says why it ended: ErrInDoubt, ErrRevoked, ErrGone or ErrGivenUp.
+// on, context.Cause says why it ended: ErrInDoubt, ErrRevoked, ErrGone or ErrGivenUp. Trouble says more.
 func (l *Lease) Context() context.Context {
 	if present := l.spell.Load(); present != nil && present.Err() == nil {
 		return present
@@ -174,6 +180,9 @@ func (l *Lease) isHeld(now Instant) bool {
 // Renew makes the lease last at least ttl from now (if zero, the TTL that it was granted). It never
 // shortens a lease, nor revives one that has expired.
 func (l *Lease) Renew(ctx context.Context, ttl time.Duration) error {
+	if Now() < l.doubtAt() {
+		l.askedInTime.Store(true)
+	}
 	// If an earlier renewal is still out, this one falls due as if that one had just succeeded.
 	if l.renewing.Swap(true) {
 		return l.renew(ctx, ttl, Now().Add(l.ttl/6))
@@ -210,6 +219,10 @@ func (l *Lease) extend(until, now Instant) {
 		return
 	}
 	l.setUntil(until)
+	if l.denied = false; now < l.doubtAt() {
+		l.stalledWhenRenewed = l.client.session.stalls.total(now)
+		l.askedInTime.Store(false)
+	}
 	if l.cause != nil && l.isHeld(now) { // A new spell begins.
 		l.cause = nil
 		l.spell.Store(nil)
@@ -221,13 +234,20 @@ func (l *Lease) extend(until, now Instant) {
 func (l *Lease) noteRefusal(r result, now Instant) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch l.review(now); {
+	standing := l.review(now)
+	l.denied = failedAs(r, failedDenied)
+	switch {
 	case l.ending != "":
-	case failedAs(r, failedRevoked):
-		l.revoked = true
+	case failedAs(r, failedRevoked) && !l.revoked:
+		if l.revoked, l.trouble = true, TroubleRevoked; r.(failed).Message == preemptedMessage {
+			l.trouble = TroublePreempted
+		}
 		l.troubled.Store(true)
 		l.review(now)
 	case failedAs(r, failedGone):
+		if standing == Held {
+			l.trouble = TroubleTakenOver
+		}
 		l.end(Lost, now)
 	}
 }
@@ -365,11 +385,14 @@ func (l *Lease) review(now Instant) Standing {
 		l.end(Lost, now)
 	}
 	switch {
+	case l.cause != nil:
 	case l.revoked:
 		l.endSpell(causeRevoked)
 	case isClosed(l.client.open.Done()):
+		l.trouble = TroubleNotRenewed
 		l.endSpell(causeClosed)
 	default:
+		l.trouble = l.whyUnrenewed(now)
 		l.endSpell(causeInDoubt)
 	}
 	if l.ending != "" {

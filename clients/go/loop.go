@@ -21,6 +21,7 @@ type loop struct {
 	timers  schedule
 	wakeup  *time.Timer
 	wakeAt  Instant
+	stalls  stalls
 	stopped bool
 	ended   []chan struct{} // To be closed once the lock is free, since their callers will want it.
 
@@ -60,6 +61,7 @@ func (l *loop) unlock() {
 			heap.Pop(&l.timers).(*timer).owner.ring()
 		}
 		l.wakeBy(least(l.advance(), l.timers.first()))
+		l.stalls.noteRun(l.now, l.wakeAt)
 	}
 	ended := l.ended
 	l.ended = nil

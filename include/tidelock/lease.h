@@ -73,6 +73,8 @@ class Lease {
     return Clock::now() < until;
   }
   [[nodiscard]] Standing standing() const;
+  // Why it is not kHeld. If it is held again, or was given up, this is why it last fell into doubt.
+  [[nodiscard]] Trouble trouble() const;
 
   // Makes it last at least `ttl` from now (by default, the TTL that it was granted), and gives the
   // new safe_until(). A renewal never shortens a lease, nor revives one that has expired.

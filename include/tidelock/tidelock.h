@@ -365,6 +365,17 @@ typedef enum tidelock_standing {
   TIDELOCK_GIVEN_UP = 4  /* Released, transferred or detached. */
 } tidelock_standing;
 
+typedef enum tidelock_trouble {
+  TIDELOCK_TROUBLE_NONE = 0,
+  TIDELOCK_TROUBLE_REVOKED = 1,
+  TIDELOCK_TROUBLE_PREEMPTED = 2,
+  TIDELOCK_TROUBLE_CUT_OFF = 3,     /* Its renewals had no answer in time. */
+  TIDELOCK_TROUBLE_PAUSED = 4,      /* This process did not run for a quarter of the TTL. */
+  TIDELOCK_TROUBLE_DENIED = 5,      /* The key or its right has ended. */
+  TIDELOCK_TROUBLE_NOT_RENEWED = 6, /* The program did not renew it, or stopped its renewals. */
+  TIDELOCK_TROUBLE_TAKEN_OVER = 7   /* Somebody adopted or released it with its handle. */
+} tidelock_trouble;
+
 /* The fencing token. Give it to whatever the lease protects, and have that refuse any token lower
  * than one it has seen. Nothing else can stop a holder that is paused just after a check. */
 uint64_t tidelock_lease_token(const tidelock_lease* lease);
@@ -380,6 +391,9 @@ tidelock_handle tidelock_lease_handle(const tidelock_lease* lease);
 int64_t tidelock_lease_safe_until(const tidelock_lease* lease);
 bool tidelock_lease_safe(const tidelock_lease* lease); /* Check it before each step of the work. */
 tidelock_standing tidelock_lease_standing(const tidelock_lease* lease);
+/* Why it is not TIDELOCK_HELD. If it is held again, or was given up, why it last fell into doubt.
+ */
+tidelock_trouble tidelock_lease_trouble(const tidelock_lease* lease);
 /* The lease has been TIDELOCK_HELD at every moment since this reading of tidelock_now(). It is
  * INT64_MAX if the lease is not held now. A late renewal can end a doubt before the program looks,
  * so compare this with the time at which the work began. */

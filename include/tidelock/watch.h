@@ -44,6 +44,9 @@ struct Change {
   Actor by{};                // Whoever made the change, or the holder of a lease that expired.
   bool in_gang = false;      // As in a Holder.
   bool keeps_actor = false;  // An update that only set the value, so `by` may not be the holder.
+  // These two need cluster version 4. See "Why a lease ended" in docs/audit.md.
+  bool preempted = false;  // A revocation that a preemptor made.
+  Millis unrenewed{};      // For an expiry, the lease time since the last renewal; or else zero.
 };
 
 struct Changes {

@@ -15,7 +15,8 @@ std::shared_ptr<Engine> start_engine(const ClientOptions& options) {
 }
 
 client::Upkeep upkeep(Engine& engine, const LeaseOptions& options) {
-  if (!options.on_change) return {.auto_renew = options.auto_renew, .hears_notices = true};
+  if (!options.on_change)
+    return {.auto_renew = options.auto_renew, .hears_notices = true, .stalls = &engine.stalls()};
   return {
       .auto_renew = options.auto_renew,
       .on_change =
@@ -23,7 +24,8 @@ client::Upkeep upkeep(Engine& engine, const LeaseOptions& options) {
                                               Instant) {
             engine.callbacks().run(std::bind_front(tell, holding.handle().token.value, standing));
           },
-      .hears_notices = true};
+      .hears_notices = true,
+      .stalls = &engine.stalls()};
 }
 
 Engine::Job leaves_unclaimed(const detail::LeaseState& lease,

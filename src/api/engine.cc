@@ -195,6 +195,7 @@ Instant Engine::plan_next_step(Instant due, Instant now) {
   const std::scoped_lock lock(jobs_mutex_);
   if (!jobs_.empty() || !taken_jobs_.empty()) due = kAtOnce;
   steps_soon_ = due <= now + kWorthAWake;
+  stalls_.note_run(now, due);
   return due;
 }
 

@@ -82,6 +82,7 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
   [[nodiscard]] std::set<std::shared_ptr<client::Mirror>>& mirrors() { return mirrors_; }
   void run_at(Instant when, Job job);  // Or sooner, when the engine closes.
   [[nodiscard]] bool is_closing() const { return close_by_ != kNever; }
+  [[nodiscard]] const client::Stalls& stalls() const { return stalls_; }
   [[nodiscard]] detail::Executor& callbacks() { return *callbacks_; }
   // Those in here are told when the client closes.
   [[nodiscard]] absl::flat_hash_set<client::Holding*>& holdings() { return holdings_; }
@@ -131,6 +132,7 @@ class Engine final : public std::enable_shared_from_this<Engine>, private client
   client::RangeReader ranges_{client_};
   std::set<std::shared_ptr<client::Mirror>> mirrors_;
   absl::flat_hash_set<client::Holding*> holdings_;
+  client::Stalls stalls_;
   Instant give_up_at_ = kNever;
   Instant close_by_ = kNever;
   bool finished_ = false;

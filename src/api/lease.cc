@@ -85,6 +85,11 @@ Standing Lease::standing() const {
   return state_->engine->inspect([this](Instant now) { return state_->holding->standing(now); });
 }
 
+Trouble Lease::trouble() const {
+  if (state_->engine->inherited()) return Trouble::kNone;
+  return state_->engine->inspect([this](Instant now) { return state_->holding->trouble(now); });
+}
+
 Pending<Clock::time_point> Lease::renew(Millis ttl) {
   api::Engine& engine = *state_->engine;
   // The job is ahead of the one that destroys the holding, but the reply may come after that.

@@ -13,7 +13,7 @@ Holder holder_in(const leases::HolderRecord& record) {
   return holder;
 }
 
-Change change_in(const leases::ChangeRecord& record) {
+Change change_in(const leases::ChangeRecord& record, leases::Circumstances circumstances) {
   static_assert(static_cast<int>(Change::Kind::kUncordoned) ==
                 static_cast<int>(leases::Event::kLast));
   const leases::ChangeView& change = record.change;
@@ -22,7 +22,8 @@ Change change_in(const leases::ChangeRecord& record) {
           std::string(change.name),  change.token.value,
           replaced_by(change).value, std::string(change.value),
           to_public(actor),          actor.in_gang,
-          actor.value_only};
+          actor.value_only,          circumstances.preempted,
+          circumstances.unrenewed};
 }
 
 void add_record(std::vector<NameInfo>& names, const leases::HolderRecord& record) {
@@ -49,7 +50,8 @@ Changes changes_in(const leases::Piece& piece) {
   Changes result{.through = leases::revision_at(piece.through).value};
   leases::for_each_record(piece.records, [&](ByteView encoded) {
     if (const std::optional record = leases::decode_change(encoded)) {
-      result.changes.push_back(change_in(*record));
+      result.changes.push_back(
+          change_in(*record, leases::circumstances_in(encoded).value_or(leases::Circumstances{})));
     }
   });
   return result;

@@ -49,6 +49,7 @@ void set_actor(Holder& holder, const leases::Actor& actor);
 [[nodiscard]] inline leases::Principal to_public(const leases::Principal& same) { return same; }
 [[nodiscard]] inline leases::Principals to_public(const leases::Principals& same) { return same; }
 [[nodiscard]] inline leases::Actions to_public(const leases::Actions& same) { return same; }
+[[nodiscard]] inline leases::HistoryGone to_public(leases::HistoryGone same) { return same; }
 [[nodiscard]] inline leases::Spaces to_public(const leases::Spaces& same) { return same; }
 [[nodiscard]] inline leases::Piece to_public(const leases::Piece& same) { return same; }
 [[nodiscard]] inline leases::LineCleared to_public(leases::LineCleared same) { return same; }

@@ -56,6 +56,11 @@ tidelock_standing tidelock_lease_standing(const tidelock_lease* lease) {
   return static_cast<tidelock_standing>(lease->lease.standing());
 }
 
+tidelock_trouble tidelock_lease_trouble(const tidelock_lease* lease) {
+  static_assert(static_cast<int>(Trouble::kTakenOver) == TIDELOCK_TROUBLE_TAKEN_OVER);
+  return static_cast<tidelock_trouble>(lease->lease.trouble());
+}
+
 int64_t tidelock_lease_held_since(const tidelock_lease* lease) {
   Instant since = kNever;
   lease->change(

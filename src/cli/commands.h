@@ -97,6 +97,7 @@ void add_lease_grants(Commands& commands);
 void add_campaign(Commands& commands);
 void add_lease_changes(Commands& commands);
 void add_lease_reads(Commands& commands);
+void add_why(Commands& commands);
 void add_lease_watches(Commands& commands);
 void add_gangs(Commands& commands);
 void add_records(Commands& commands);

@@ -11,6 +11,7 @@ void add_all(Commands& commands) {
   add_lease_changes(commands);
   commands.begin_family("Looking at leases");
   add_lease_reads(commands);
+  add_why(commands);
   add_lease_watches(commands);
   add_audit(commands);
   commands.begin_family("Gangs");

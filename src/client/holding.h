@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "client/client.h"
+#include "client/stalls.h"
 #include "tidelock/standing.h"
 
 namespace tidelock::client {
@@ -16,6 +17,7 @@ namespace tidelock::client {
 }
 
 using tidelock::Standing;
+using tidelock::Trouble;
 
 class Holding;
 
@@ -30,6 +32,7 @@ struct Upkeep {
   // It asks at once when the service hints that the lease was revoked or adopted. That takes an
   // entry in a map, which a load generator can do without.
   bool hears_notices = false;
+  const Stalls* stalls = nullptr;  // Without them, a pause is taken for a cut.
 };
 
 // One lease. An Acquirer makes it, and it must not outlive its Client. Dropping it stops the
@@ -45,6 +48,7 @@ class Holding final : public std::enable_shared_from_this<Holding>,
   [[nodiscard]] bool believes(Instant now) const { return now < belief_.until; }
   [[nodiscard]] const Belief& belief() const { return belief_; }
   [[nodiscard]] Standing standing(Instant now) const;
+  [[nodiscard]] Trouble trouble(Instant now) const;  // As Lease::trouble().
   // The lease has been kHeld at every moment from then until `now`. It is kNever if the lease is
   // not kHeld. So a doubt leaves a trace, even if a late renewal ends it before anybody looks.
   [[nodiscard]] Instant held_since(Instant now) const {
@@ -88,6 +92,9 @@ class Holding final : public std::enable_shared_from_this<Holding>,
   // An outage of 40% of the TTL is over by then, and an answer can still come before the doubt.
   [[nodiscard]] Instant last_try_at() const { return doubt_at() - Duration(ttl_) / 80; }
   void plan_renewal();
+  [[nodiscard]] Duration stalled(Instant now) const {
+    return upkeep_.stalls != nullptr ? upkeep_.stalls->total(now) : 0s;
+  }
 
   Client& client_;
   Belief belief_;
@@ -100,7 +107,11 @@ class Holding final : public std::enable_shared_from_this<Holding>,
   Instant held_since_;
   Instant repeat_belief_at_ = kNever;
   Instant no_renewal_before_;  // kNever while an automatic Renew is out.
-  bool renewing_ = false;      // A renewal from renew() is out, and will become urgent.
+  Duration stalled_when_renewed_;
+  Trouble trouble_ = Trouble::kNone;  // As of the last answer, or of its end.
+  bool denied_ = false;               // The last renewal was.
+  bool asked_in_time_ = false;        // By renew(), since the last renewal and before the doubt.
+  bool renewing_ = false;             // A renewal from renew() is out, and will become urgent.
   bool revoked_ = false;
   bool stopped_ = false;
   std::optional<Standing> ending_;

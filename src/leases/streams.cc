@@ -47,6 +47,15 @@ std::optional<ChangeRecord> decode_change(ByteView record) {
   return in.ok() ? std::optional(decoded) : std::nullopt;
 }
 
+std::optional<Circumstances> circumstances_in(ByteView change) {
+  wire::Cursor in(change);
+  in.varint();  // Its revision.
+  const auto kind = static_cast<Change::Kind>(in.varint());
+  if (kind != Change::Kind::kExpired && kind != Change::Kind::kRevoked) return std::nullopt;
+  const std::optional explained = decode_start<ExplainedChange>(change);
+  return explained ? std::optional(explained->circumstances) : std::nullopt;
+}
+
 std::optional<HolderRecord> decode_holder(ByteView record) {
   return decode_start<HolderRecord>(record);
 }

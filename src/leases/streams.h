@@ -32,6 +32,18 @@ struct ChangeRecord {
   ByteView who;  // An encoded Actor, or empty.
 };
 
+// From cluster version 4 on, this follows the ChangeRecord of an expiry or of a preemption.
+struct Circumstances {
+  // The lease time since the last renewal or the grant, if that was for the lease's own TTL.
+  Millis unrenewed{};
+  bool preempted = false;
+};
+
+struct ExplainedChange {
+  ChangeRecord record;
+  Circumstances circumstances;
+};
+
 // A record of the other subjects. Its token is zero if the name has no holder. In
 // Subject::kHolders, a cordon is a record of its own, whose limit is kCordonsLimit.
 struct HolderRecord {
@@ -51,6 +63,7 @@ struct HolderRecord {
 
 // These ignore any bytes after the fields that they know.
 [[nodiscard]] std::optional<ChangeRecord> decode_change(ByteView record);
+[[nodiscard]] std::optional<Circumstances> circumstances_in(ByteView change);
 [[nodiscard]] std::optional<HolderRecord> decode_holder(ByteView record);
 [[nodiscard]] std::optional<Piece> decode_piece(ByteView padded);
 

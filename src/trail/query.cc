@@ -65,6 +65,7 @@ class HistoryBuilder {
       ending["revoked_at"] = line.value("time", "");
       ending["revoked_by"] = line.value("principal", "");
       ending["revoked_from"] = line.value("host", "");
+      if (line.contains("preempted")) ending["preempted"] = true;
     } else if (kind == "released" || kind == "expired") {
       end(token, line);
     } else if (kind == "updated") {
@@ -158,6 +159,8 @@ class HistoryBuilder {
     const std::string kind = line.at("change");
     tenure.until = tenure.surely_until = time_in(line);
     tenure.ending["ended"] = kind == "granted" ? "redeemed" : kind;
+    if (const Millis unrenewed(line.value("unrenewed_ms", Millis::rep{0})); unrenewed > 0ms)
+      tenure.ending["last_renewed"] = leases::time_text(tenure.until - unrenewed);
     for (const char* key : {"principal", "host"}) {
       if (kind == "expired" && line.contains(key)) tenure.holder.emplace(key, Json(line[key]));
     }
@@ -261,6 +264,22 @@ bool NameHistory::covers(WallTime time) const {
   const auto touches = [&](Span span) { return span.from <= time && time <= span.to; };
   return std::ranges::any_of(covered, is_around) && std::ranges::none_of(unsure, touches) &&
          std::ranges::all_of(at(time), is_named);
+}
+
+std::vector<Tenure> tenures_in(const std::vector<Change>& changes, const NameInfo& info) {
+  HistoryBuilder builder;
+  std::string line;
+  builder.on_mark(kListingBegins, {}, {});
+  for (const Change& change : changes) {
+    add_change(line, change);
+    builder.on_change(Json::parse(std::exchange(line, {})));
+  }
+  for (const Holder& holder : info.holders) {
+    add_holder(line, info.name, holder);
+    builder.on_holder(Json::parse(std::exchange(line, {})));
+  }
+  builder.on_mark(kListingEnds, {}, {});
+  return builder.finish().tenures;
 }
 
 NameHistory history_of(const Path& directory, const std::string& name) {

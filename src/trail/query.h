@@ -39,6 +39,10 @@ struct NameHistory {
   [[nodiscard]] bool covers(WallTime time) const;
 };
 
+// From one name's changes, with no gap, and its holders at some moment among them. Oldest first.
+[[nodiscard]] std::vector<Tenure> tenures_in(const std::vector<Change>& changes,
+                                             const NameInfo& info);
+
 // Throws Error if there is no trail, or it does not follow this name.
 [[nodiscard]] NameHistory history_of(const Path& directory, const std::string& name);
 

@@ -155,6 +155,31 @@ TEST_F(LeaseCommands, AWaiterThatIsInterruptedLeavesTheLine) {
   EXPECT_EQ(run("get printer")["waiter_count"], 0);
 }
 
+TEST_F(LeaseCommands, WhySaysWhoHeldANameAndHowEachLeaseEnded) {
+  run("why printer", 1);
+  run("acquire printer/other --ttl 1h");
+  run("release " + run("acquire printer --ttl 1h").at("handle").get<std::string>());
+  const json dead = run("acquire printer --ttl 1s").at("token");
+  const json victim = run("acquire printer --ttl 6s --wait 1m").at("token");
+  const std::string key = folder.path() / "boss.key";
+  run("add-principal boss " + key + " --admin printer");
+  run("preempt printer --ttl 1h --key " + key);
+
+  Command why = start("why printer");
+  EXPECT_EQ(why.next_line()["holder_count"], 4);
+  EXPECT_EQ(why.next_line()["ended"], "released");
+  json line = why.next_line();
+  EXPECT_TRUE(line["token"] == dead && line["ended"] == "expired" && !line.contains("preempted"));
+  EXPECT_TRUE(line["principal"] == "default" && line.at("last_renewed") < line["until"]) << line;
+  line = why.next_line();
+  EXPECT_TRUE(line["token"] == victim && line["preempted"] == true && line["revoked_by"] == "boss")
+      << line;
+  EXPECT_FALSE(why.next_line().contains("ended"));
+
+  EXPECT_EQ(run("why printer --last 2")["holder_count"], 2);
+  EXPECT_EQ(run("why printer --token " + dead.dump())["holder_count"], 1);
+}
+
 TEST_F(LeaseCommands, NamesAndTokensMeanWhatTheySay) {
   run("acquire '[::7]' --ttl 1h");
   run("acquire-all '[::7]' disk", 1);

@@ -154,6 +154,10 @@ PyObject* standing(tidelock_lease* lease, PyObject*) {
   return PyLong_FromLong(tidelock_lease_standing(lease));
 }
 
+PyObject* trouble(tidelock_lease* lease, PyObject*) {
+  return PyLong_FromLong(tidelock_lease_trouble(lease));
+}
+
 PyObject* held_since(tidelock_lease* lease, PyObject*) {
   return from_nanoseconds(tidelock_lease_held_since(lease));
 }
@@ -187,6 +191,7 @@ std::array lease_methods{
     Lease::def<ttl>("ttl", METH_NOARGS),
     Lease::def<lease_safe_until>("safe_until", METH_NOARGS),
     Lease::def<standing>("standing", METH_NOARGS),
+    Lease::def<trouble>("trouble", METH_NOARGS),
     Lease::def<held_since>("held_since", METH_NOARGS),
     Lease::def<lease_renew>("renew", METH_O),
     Lease::def<lease_handle>("handle", METH_NOARGS),

@@ -23,7 +23,20 @@ class Standing(enum.Enum):
     GIVEN_UP = "given_up"  # It was released, transferred, handed off or detached.
 
 
+class Trouble(enum.Enum):
+    """Why a lease fell into doubt."""
+
+    REVOKED = "revoked"
+    PREEMPTED = "preempted"
+    CUT_OFF = "cut_off"  # Its renewals had no answer in time: the network or the service failed.
+    PAUSED = "paused"  # This process did not run for a quarter of the TTL, or its machine slept.
+    DENIED = "denied"  # Its renewals were refused, since the key or its right has ended.
+    NOT_RENEWED = "not_renewed"  # The program did not renew it, or closed its client.
+    TAKEN_OVER = "taken_over"  # Somebody adopted or released it with its handle.
+
+
 _STANDINGS = tuple(Standing)  # By tidelock_standing.
+_TROUBLES = None, *Trouble  # By tidelock_trouble.
 
 
 class Holding:
@@ -82,6 +95,11 @@ class Holding:
         standing = _STANDINGS[self._native.standing()]
         is_closing = standing is Standing.HELD and self._session.closing
         return Standing.IN_DOUBT if is_closing else standing
+
+    @property
+    def trouble(self) -> Trouble | None:
+        """Why it is not HELD. If it is held again, or was given up, why it last fell into doubt."""
+        return _TROUBLES[self._native.trouble()]
 
     def _last_promise(self) -> float:
         """The latest `safe_until` that the program may have read."""
@@ -175,4 +193,7 @@ class Holding:
         self._in_block = True
 
     def _in_doubt(self) -> errors.InDoubtError:
-        return errors.InDoubtError(f"the lease with token {self.token} fell into doubt, or ended")
+        why = f" ({trouble.value})" if (trouble := self.trouble) else ""
+        return errors.InDoubtError(
+            f"the lease with token {self.token} fell into doubt, or ended{why}"
+        )

@@ -23,8 +23,8 @@ constexpr Millis kMinTtl = 1s;  // A sixteenth of it is the time that processes 
 // release. Its destructor waits for them.
 class Stderr {
  public:
-  void say(const char* line) try {
-    writers_.emplace_back([line = std::string_view(line)] {
+  void say(std::string line) try {
+    writers_.emplace_back([line = std::move(line)] {
       sigset_t all;  // Or SIGPIPE would kill the wrapper, and the command with it.
       ::sigfillset(&all);
       ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
@@ -71,7 +71,8 @@ int supervise(ProcessTree& tree, const Lease& lease, Duration ttl, Doorbell& doo
     if (std::exchange(was_held, is_held) && !is_held) {
       was_told_to_stop = true;
       tree.signal(SIGTERM);
-      log.say("tidelock: the lease is revoked or not being renewed; sent SIGTERM\n");
+      log.say(fmt::format("tidelock: the lease is in doubt ({}); sent SIGTERM\n",
+                          to_string(lease.trouble())));
     }
     const std::optional signal = doorbell.wait(net::now() + std::min(left, ttl / 16));
     if (signal) tree.signal(*signal);

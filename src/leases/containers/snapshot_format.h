@@ -16,6 +16,7 @@
 //   kGroupShape      the TableShape of the next, before those; only if there was a group
 //   kGroup           a Position and a SeatGroup
 //   kChangeRecord    a ChangeRecord; after every kChange, which are those made at version 1
+//   kExplainedChange an ExplainedChange, among those; only from cluster version 4 on
 //   kHistoryMarks    History::marks(), unless there is none
 //   kClaimFrom       as kClaim, with a SavedProvenance after the Position
 //   kClientFrom      as kClient, with its host and whether it is a guest after the Position
@@ -65,7 +66,8 @@ enum class RecordKind : std::uint8_t {
   kLanes,
   kLane,
   kRecordStore,
-  kLast = kRecordStore
+  kExplainedChange,
+  kLast = kExplainedChange
 };
 
 // No real count or time comes near this, and below it none can overflow.

@@ -30,7 +30,7 @@ class alignas(kCacheLine) Lane {
       : now(tables.time_of(number)),
         claims(tables[number]),
         witness(commons.principals, commons.version),
-        changes(commons.history, witness),
+        changes(commons.history, witness, now, commons.version),
         lines(commons.principals, claims, changes, witness, now, commons.limits.confirm_within,
               commons.version),
         registrar(commons.principals, witness, claims, changes, lines, now, commons.limits),

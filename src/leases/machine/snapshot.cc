@@ -126,9 +126,11 @@ void save(Bytes& out, State& state) {
 }
 
 void save(Bytes& out, const History& history, Revision revision) {
-  wire::put(out,
-            history.is_of_version_1(revision) ? RecordKind::kChange : RecordKind::kChangeRecord);
-  out.append(history.encoded(revision));
+  const ByteView change = history.encoded(revision);
+  wire::put(out, history.is_of_version_1(revision) ? RecordKind::kChange
+                 : circumstances_in(change)        ? RecordKind::kExplainedChange
+                                                   : RecordKind::kChangeRecord);
+  out.append(change);
 }
 
 // The sum of the hashes of the records that it is given.
@@ -390,6 +392,7 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   }
   if (kind == RecordKind::kChange) return read_history<ChangeView>(in);
   if (kind == RecordKind::kChangeRecord) return read_history<ChangeRecord>(in);
+  if (kind == RecordKind::kExplainedChange) return read_history<ExplainedChange>(in);
   if (kind == RecordKind::kHistoryMarks) return read_history<std::vector<History::TimeMark>>(in);
   if (kind == RecordKind::kEndedTtl) return read_ended_ttl(in);
   if (kind == RecordKind::kDoubt) return read_doubt(in);

@@ -1,5 +1,7 @@
 #include "leases/tables/change_log.h"
 
+#include <array>
+
 #include "leases/events.h"
 #include "wire/nib.h"
 
@@ -12,9 +14,23 @@ namespace tidelock::leases {
   ChangeRecord record{{{}, kind, claim.name->text, claim.token, replaces, value},
                       claim.stage == Stage::kCordon ? kCordonsLimit : claim.limit,
                       witness_.note_change(kind, claim, replaces)};
+  const bool expires = kind == Change::Kind::kExpired && claim.held() && !claim.in_gang();
+  if ((expires || (preempting_ && kind == Change::Kind::kRevoked)) &&
+      version_ >= nopaxos::kVersion4) {
+    const Duration unrenewed = expires ? std::max(now_ - claim.deadline, 0ns) + claim.ttl : 0ns;
+    return this->record({record, {std::chrono::floor<Millis>(unrenewed), !expires}});
+  }
   if (outbox_ == nullptr) return history_.add(record);
   outbox_->add_change(History::room_for(record),
                       [&](char* next) { return wire::put_in_place(next, record); });
+}
+
+[[gnu::noinline]] void ChangeLog::record(const ExplainedChange& change) {
+  std::array<char, History::kMaxChangeFraming + kMaxName + 2 * kMaxActor + sizeof(Circumstances)>
+      room;
+  const ByteView encoded(room.data(), wire::put_in_place(room.data(), change));
+  if (outbox_ == nullptr) return history_.add(encoded);
+  outbox_->add_change(encoded.size(), [&](char* next) { return copy_short(encoded, next); });
 }
 
 }  // namespace tidelock::leases

@@ -12,11 +12,14 @@ namespace tidelock::leases {
 // waits for the earlier changes of other lanes.
 class ChangeLog {
  public:
-  ChangeLog(History& history, Witness& witness) : history_(history), witness_(witness) {}
+  ChangeLog(History& history, Witness& witness, const LeaseTime& now,
+            const nopaxos::ClusterVersion& version)
+      : history_(history), witness_(witness), now_(now), version_(version) {}
 
   // Does nothing for a place in line.
   void record(Change::Kind kind, const Claim& claim, Token replaces = {});
-  void divert_to(Outbox* outbox) { outbox_ = outbox; }  // Null ends that.
+  void set_preempting(bool preempting) { preempting_ = preempting; }  // For the revocations.
+  void divert_to(Outbox* outbox) { outbox_ = outbox; }                // Null ends that.
 
   // It rises with each of this lane's changes, and is never above the true revision. After
   // count_from(), it leaves out other lanes' later changes, which may have yet to be made.
@@ -24,8 +27,13 @@ class ChangeLog {
   void count_from(Revision revision) { counted_ = revision; }
 
  private:
+  void record(const ExplainedChange& change);
+
   History& history_;
   Witness& witness_;
+  const LeaseTime& now_;
+  const nopaxos::ClusterVersion& version_;
+  bool preempting_ = false;
   Outbox* outbox_ = nullptr;
   std::optional<Revision> counted_;
 };

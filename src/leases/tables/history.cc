@@ -316,6 +316,14 @@ bool History::restore(const ChangeRecord& record) {
   return version_ >= nopaxos::kVersion2;
 }
 
+bool History::restore(const ExplainedChange& change) {
+  const ChangeRecord& record = change.record;
+  if (!may_follow(record.change) || record.who.size() > kMaxActor) return false;
+  append(record.change.name, room_for(record) + sizeof(Circumstances),
+         [&](char* next) { return wire::put_in_place(next, change); });
+  return version_ >= nopaxos::kVersion4 && circumstances_in(encoded(newest_));
+}
+
 bool History::restore(std::vector<TimeMark> marks) {
   marks_ = std::move(marks);
   if (marks_.size() == kMostMarks) old_through_ = marks_.front().newest;

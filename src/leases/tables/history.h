@@ -24,6 +24,7 @@ class History {
  public:
   static constexpr Duration kKeptFor = 15s;
   static constexpr std::uint32_t kKeptAnyway = 1'000'000;
+  static constexpr std::size_t kMaxChangeFraming = 40;  // All of a ChangeRecord but its texts.
 
   struct TimeMark {
     LeaseTime time;
@@ -64,6 +65,7 @@ class History {
   // These add from a snapshot, unless no machine could have saved that next.
   [[nodiscard]] bool restore(const ChangeView& change);
   [[nodiscard]] bool restore(const ChangeRecord& record);
+  [[nodiscard]] bool restore(const ExplainedChange& change);
   [[nodiscard]] bool restore(std::vector<TimeMark> marks);
 
   bool dismantle() {
@@ -74,8 +76,6 @@ class History {
  private:
   struct Chunk;
   class Reading;
-
-  static constexpr std::size_t kMaxChangeFraming = 40;  // All of a ChangeRecord but its texts.
 
   void forget_some();
   // `write` is given room for `most` bytes, and returns the end of those that it wrote.

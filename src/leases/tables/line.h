@@ -53,6 +53,7 @@ class Line {
   }
 
   [[nodiscard]] std::size_t size() const { return waiting_.size() + called_.size(); }
+  [[nodiscard]] bool has_reserved_place() const { return reserved_ > 0; }
   [[nodiscard]] std::size_t called() const { return called_.size(); }
   [[nodiscard]] std::uint16_t lowest_called_limit() const { return limits_.lowest_or(kShared); }
 

@@ -67,6 +67,35 @@ TEST_F(Api, ACountTakesTheFirstFreeNamesAndSaysWhich) {
     EXPECT_EQ(ada.acquire_all(gpus, {}, count).wait().failure().code, Code::kInvalid);
 }
 
+TEST_F(Api, ALeaseSaysWhyItFellIntoDoubt) {
+  const auto trouble_of = [](const Lease& lease) {
+    while (lease.standing() == Standing::kHeld) std::this_thread::sleep_for(1ms);
+    return lease.trouble();
+  };
+  Lease revoked = ada.acquire("revoked", {.ttl = 1h}).wait().value();
+  EXPECT_EQ(revoked.trouble(), Trouble::kNone);
+  EXPECT_TRUE(bob.revoke("revoked").wait());
+  EXPECT_EQ(trouble_of(revoked), Trouble::kRevoked);
+  EXPECT_TRUE(revoked.release().wait());
+  EXPECT_EQ(revoked.trouble(), Trouble::kRevoked);
+
+  const Lease preempted = ada.acquire("preempted", {.ttl = 1h}).wait().value();
+  const Pending<Lease> preemptor = bob.preempt("preempted");
+  EXPECT_EQ(trouble_of(preempted), Trouble::kPreempted);
+
+  Lease taken = ada.acquire("taken", {.ttl = 1h}).wait().value();
+  EXPECT_TRUE(bob.release({taken.token(), taken.handle().secret}).wait());
+  EXPECT_FALSE(taken.renew().wait());
+  EXPECT_EQ(trouble_of(taken), Trouble::kTakenOver);
+
+  const Lease forgotten = ada.acquire("idle", {.ttl = 3s, .auto_renew = false}).wait().value();
+  const Lease cut_off = ada.acquire("cut", {.ttl = 4s}).wait().value();
+  service.deaf = true;
+  EXPECT_EQ(trouble_of(forgotten), Trouble::kNotRenewed);
+  EXPECT_EQ(trouble_of(cut_off), Trouble::kCutOff);
+  service.deaf = false;
+}
+
 TEST_F(Api, ALeaseThatNobodyCollectsIsReleased) {
   std::ignore = ada.acquire("printer", {.ttl = 1h});
   ada.acquire("scanner").wait().value();

@@ -1,4 +1,6 @@
 // Any k of some names: see AcquireSome.
+#include <fmt/core.h>
+
 #include <random>
 
 #include "leases/secrets.h"

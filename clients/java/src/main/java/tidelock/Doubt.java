@@ -24,6 +24,9 @@ final class Doubt {
   private final Callbacks callbacks = new Callbacks(view);
   private final long longestSleep;
   private volatile Deadline due; // Null until the program has the lease.
+  private volatile Trouble trouble; // Null until it is raised.
+  private volatile Trouble ifUnrenewed = Trouble.NOT_RENEWED;
+  private volatile long leftWhenSeen; // At the last renewal, or the timer's last review.
   private long nextReview; // Guarded by TIMED.
 
   /** A sleep does not count a suspension of the machine, so no sleep is longer than this. */
@@ -51,6 +54,7 @@ final class Doubt {
   }
 
   void start(Deadline first) {
+    leftWhenSeen = first.nanosLeft();
     due = first;
     synchronized (TIMED) {
       nextReview = System.nanoTime();
@@ -62,11 +66,25 @@ final class Doubt {
   /** A renewal that is answered after the doubt fell due does not undo the doubt. */
   void postpone(Deadline later) {
     if (due != null && !review()) {
+      leftWhenSeen = later.nanosLeft();
       due = later;
     }
   }
 
-  void raise() {
+  /** Says what it will mean if the doubt falls due while this process runs. */
+  void expect(Trouble why) {
+    ifUnrenewed = why;
+  }
+
+  Trouble trouble() {
+    return review() ? trouble : Trouble.NONE;
+  }
+
+  /** The first reason stays. */
+  void raise(Trouble why) {
+    if (trouble == null) {
+      trouble = why;
+    }
     raised.complete(null);
     callbacks.runSoon();
   }
@@ -76,8 +94,9 @@ final class Doubt {
   }
 
   private boolean review() {
-    if (due != null && due.nanosLeft() <= 0) {
-      raise();
+    long left = due == null ? 1 : due.nanosLeft();
+    if (left <= 0) {
+      raise(leftWhenSeen - left >= 2 * longestSleep ? Trouble.PAUSED : ifUnrenewed);
     }
     return raised.isDone();
   }
@@ -104,7 +123,8 @@ final class Doubt {
       boolean isRaised = next.review();
       TIMED.poll();
       if (!isRaised) {
-        next.nextReview = now + Math.min(next.longestSleep, next.due.nanosLeft());
+        next.leftWhenSeen = next.due.nanosLeft();
+        next.nextReview = now + Math.min(next.longestSleep, next.leftWhenSeen);
         TIMED.add(next);
       }
       return 0;

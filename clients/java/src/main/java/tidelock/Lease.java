@@ -27,6 +27,7 @@ public final class Lease implements AutoCloseable {
   private final List<String> givenUpBy = new ArrayList<>();
   private volatile boolean hasNoSuccessor; // It was revoked before it could be passed on.
   private volatile boolean ended;
+  private volatile boolean renewsItself;
   private volatile Deadline safeUntil;
 
   Lease(Gateway gateway, Grant grant, Deadline firstSent) {
@@ -70,8 +71,14 @@ public final class Lease implements AutoCloseable {
     return doubt.future();
   }
 
+  /** Why it first fell into doubt. */
+  public Trouble trouble() {
+    return doubt.trouble();
+  }
+
   /** Renews it now. */
   public void renew() throws TidelockException, InterruptedException {
+    doubt.expect(Trouble.CUT_OFF);
     renewals.renewNow(new Call(gateway));
   }
 
@@ -184,6 +191,8 @@ public final class Lease implements AutoCloseable {
     if (!safe()) {
       return false;
     }
+    renewsItself = autoRenew;
+    expectRenewals();
     doubt.start(doubtDue());
     if (autoRenew) {
       renewals.start();
@@ -201,16 +210,20 @@ public final class Lease implements AutoCloseable {
       if (until.nanos() - safeUntil.nanos() > 0) {
         safeUntil = until;
         doubt.postpone(doubtDue());
+        expectRenewals();
       }
     }
   }
 
   void onRenewalFailed(TidelockException failure) {
     if (failure.is("gone")) {
-      end();
+      end(Trouble.TAKEN_OVER);
     } else if (failure.is("revoked")) {
-      doubt.raise();
+      boolean preempted = failure.getMessage().contains("it was preempted");
+      doubt.raise(preempted ? Trouble.PREEMPTED : Trouble.REVOKED);
       renewals.stop();
+    } else if (failure.is("denied") || failure.is("unauthenticated")) {
+      doubt.expect(Trouble.DENIED);
     }
     log(failure);
   }
@@ -231,7 +244,7 @@ public final class Lease implements AutoCloseable {
       }
       givenUpBy.add(way);
     }
-    end();
+    end(Trouble.NONE);
     return true;
   }
 
@@ -248,9 +261,14 @@ public final class Lease implements AutoCloseable {
     }
   }
 
-  private void end() {
+  private void expectRenewals() {
+    doubt.expect(renewsItself ? Trouble.CUT_OFF : Trouble.NOT_RENEWED);
+  }
+
+  private void end(Trouble unlessInDoubt) {
     ended = true;
-    doubt.raise();
+    doubt.trouble(); // A doubt that has fallen due came first.
+    doubt.raise(unlessInDoubt);
     renewals.stop();
   }
 

@@ -39,8 +39,6 @@ So an anchor waits for the horizon, which is a minute late at worst. Ending it a
 Every anchor ends with its records, since a renewal or a revocation may be among the lost writes. Grants wait as those of leases do, so a lock cannot be taken while its old holder may believe.
 The wait does not grow for an anchor's TTL above `max_ttl`, or one client could keep a restored cluster idle for a year.
 
-`accept-loss` saves what the last commits of a running leader replaced, by going back as many revisions as its tail has commits. Expiries make revisions without a commit, so those are now skipped and not counted.
-
 ## What checks it
 
 The ledger in `tests/support` has the rules a second time. In the simulator it judges each write, and after each slot the time and the records of every anchor: none ends before the horizon, none that is due stays, and each end is one revision.

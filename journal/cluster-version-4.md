@@ -16,6 +16,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | `AcquireSome` | [built](some-of-a-pool.md) |
 | The circumstances of an expiry or a preemption, in the history and its snapshot | [built](why-a-lease-ended.md) |
 | Compact `Forward`s and `Answers` | [built](#the-proxies-link). They store nothing, but wait for the version as any new message does. |
+| A first `Get` or `Inspect` that cannot list all the holders lists only a few | [built](short-answers.md). It changes no request, and stores nothing. |
 | Messages in pieces, for a small MTU | [built](small-mtus.md). It needs no cluster version. |
 
 ## The problem

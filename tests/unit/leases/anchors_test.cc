@@ -2,7 +2,6 @@
 #include <random>
 
 #include "leases/records/record_store.h"
-#include "leases/tail.h"
 #include "leases/traits.h"
 #include "unit/leases/record_story.h"
 
@@ -203,19 +202,6 @@ TEST_F(AnchorStory, ALossEndsThemWithTheirRecordsAndGrantsNoneDuringItsWait) {
   EXPECT_TRUE(is_quarantined(as<Failed>(heir.write(again))));
   service.pass(5s);
   EXPECT_TRUE(is<Anchors>(heir.write(again)));
-}
-
-TEST_F(AnchorStory, AnExpiryDoesNotHideWhatADoubtedCommitReplaced) {
-  grant(1);
-  attach("lock", 1);
-  put("job", "old");
-  put("job", "new");
-  service.pass(1s);
-  const std::vector<TailWrite> tail{{{"s", RecordWrite::Finish{}}}};
-  const std::vector undone = service.machine.records().undoing(tail);
-  ASSERT_EQ(undone.size(), 1);
-  EXPECT_EQ(std::get<RecordWrite::Finish>(undone[0].step).rest,
-            wire::encode(Commit{.changes = {RecordPut{"job", "old"}}}));
 }
 
 TEST_F(AnchorStory, RandomUseAgreesWithTheLedgerAndSurvivesSnapshots) {

@@ -33,6 +33,8 @@ A gang's lease has another name than the member that was preempted, and so is to
 
 The sum includes a stall that the loop has yet to notice, because the program's thread is often the first to run after `SIGCONT`. Java already had a thread that looks at each lease eight times in a TTL, so it uses the gap between two looks.
 
+**A wrong guess:** that every refusal of a renewal reaches its lease. A keep-alive that is denied is simply sent again, so the first version told a holder whose key had been revoked that it was cut off.
+
 ## The command
 
 It reads the history through an ordinary watch from the oldest revision, so it gets the streams' index and needs no new request. The tenures are built by the code that answers `audit --name`.

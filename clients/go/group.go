@@ -308,6 +308,9 @@ func (g *group) onAnswer(r result) {
 			s.occupant.onKept(g.sentAt, answer)
 		} else if s.awaitsScout || s.group != nil && denied && !s.isPlace() {
 			s.due = most(s.due, g.sentAt.Add(pauseAfterFailure(s.ttl)))
+			if u, isLease := s.occupant.(*upkeep); isLease {
+				u.lease.noteRefusal(failed{Reason: failedDenied}, g.session.now)
+			}
 		} else if s.group != nil {
 			if keptNone && g.scout == nil {
 				g.scout = s

@@ -234,6 +234,7 @@ void Group::on_answer(const leases::Result& result, Instant now) {
       if (each.tell) each.tell(renewed);
     } else if (slot.awaits_scout || (is_there && denied && !slot.is_place())) {
       slot.due = std::max(slot.due, sent_at_ + pause_after_failure(slot.ttl));
+      slot.occupant->on_denied();
       if (each.tell) each.tell(reply_of(result));
     } else if (is_there) {
       send_alone(each.seat, now, std::move(each.tell));

@@ -81,6 +81,7 @@ class Holding final : public std::enable_shared_from_this<Holding>,
  private:
   ReplyHandler on_due(Instant due, Instant now) override;
   void on_kept(const Reply& reply, const leases::KeptAlive& answer, leases::Seat seat) override;
+  void on_denied() override { denied_ = true; }
   void keep_alone(Instant now, ReplyHandler tell) override;
   void on_prompt(Instant now) override;
   void on_renewed(const Reply& reply);

@@ -62,6 +62,7 @@ class Occupant {
   virtual ReplyHandler on_due(Instant /*due*/, Instant /*now*/) { return {}; }
   // A keep-alive has kept it. For a lease, `reply` is as that of a Renew.
   virtual void on_kept(const Reply& reply, const leases::KeptAlive& answer, leases::Seat seat) = 0;
+  virtual void on_denied() {}  // A keep-alive was, for its key or its right. Another will follow.
   // No keep-alive will do: it must send a Renew or a Confirm, and then say when it is next due.
   virtual void keep_alone(Instant now, ReplyHandler tell) = 0;
 

@@ -221,7 +221,8 @@ class Client:
             call = self._start(self._native.acquire_all, members, *terms)
         else:
             call = self._start(self._native.acquire_some, (members, count), *terms)
-        return _finish(call, lambda won: [self._lease(won, i) for i in range(count or len(members))])
+        indexes = range(count or len(members))
+        return _finish(call, lambda won: [self._lease(won, i) for i in indexes])
 
     def redeem(
         self,

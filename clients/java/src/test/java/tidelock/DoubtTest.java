@@ -51,6 +51,38 @@ public final class DoubtTest {
     runStarved("memory for a while", "-Xss1m");
   }
 
+  @Test
+  public void aPausedHolderIsToldSo() throws Exception {
+    runStarved("time", "-Xss1m");
+  }
+
+  private static Trouble troubleOf(Lease lease) {
+    lease.inDoubt().join();
+    return lease.trouble();
+  }
+
+  @Test
+  public void aLeaseSaysWhyItFellIntoDoubt() throws Exception {
+    Terms terms = Terms.ofTtl(Duration.ofSeconds(6));
+    try (Wire wire = new Wire(URL)) {
+      Client client = new Client(wire.url(), KEY);
+      Client other = new Client(URL, KEY);
+      Lease revoked = client.acquire("trouble/revoked", terms);
+      Lease preempted = client.acquire("trouble/preempted", terms);
+      Lease released = client.acquire("trouble/released", terms);
+      released.release();
+      assertEquals(Trouble.NONE, troubleOf(released));
+      other.revoke("trouble/revoked");
+      other.preempt("trouble/preempted", terms).release();
+      assertEquals(Trouble.REVOKED, troubleOf(revoked));
+      assertEquals(Trouble.PREEMPTED, troubleOf(preempted));
+
+      Lease cutOff = client.acquire("trouble/cut", terms);
+      wire.renewalsToSilence.set(Integer.MAX_VALUE);
+      assertEquals(Trouble.CUT_OFF, troubleOf(cutOff));
+    }
+  }
+
   private static long libraryThreads() {
     return Thread.getAllStackTraces()
         .keySet()

@@ -14,7 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
-/** A holder that runs out of threads or of memory, in a JVM of its own. DoubtTest starts it. */
+/** A holder that runs out of threads, memory or time, in a JVM of its own. DoubtTest starts it. */
 final class Starved {
   private static final Terms BRIEF = Terms.ofTtl(Duration.ofSeconds(4));
 
@@ -29,9 +29,17 @@ final class Starved {
       lackMemory(client);
     } else if (arguments[0].equals("memory for a while")) {
       callAfterLackingMemory();
+    } else if (arguments[0].equals("time")) {
+      pause(client.acquire("starved/paused", BRIEF));
     } else {
       poll(client.acquire("starved/polled", ClientTest.LONG));
     }
+  }
+
+  private static void pause(Lease lease) throws Exception {
+    String script = "kill -STOP $PPID; sleep 5; kill -CONT $PPID";
+    new ProcessBuilder("sh", "-c", script).start().waitFor();
+    assertTrue(lease.trouble() == Trouble.PAUSED);
   }
 
   private static void poll(Lease lease) {

@@ -46,6 +46,17 @@ func TestALeaseWhoseRenewalsHaveNoAnswerIsCutOff(t *testing.T) {
 	equal(t, lease.Trouble(), TroubleCutOff)
 }
 
+func TestAHolderWhoseKeyWasRevokedIsDenied(t *testing.T) {
+	config, principal := patient(t), fmt.Sprint("go-fired-", time.Now().UnixNano())
+	config.KeyFile = t.TempDir() + "/key"
+	operate(t, "add-principal", principal, config.KeyFile, "--hold", principal)
+	lease := must(connect(t, config).Acquire(ctx, principal, Options{TTL: 6 * time.Second}))
+	work := lease.Context()
+	operate(t, "revoke-principal", principal)
+	<-work.Done()
+	equal(t, lease.Trouble(), TroubleDenied)
+}
+
 func TestAPausedHolderIsToldSo(t *testing.T) {
 	c := connect(t, patient(t))
 	if os.Getenv("TIDELOCK_CHILD") != "" {

@@ -53,8 +53,9 @@ def test_a_paused_holder_is_told_so(request: pytest.FixtureRequest) -> None:
 def test_a_holder_whose_key_was_revoked_is_denied(tmp_path: Path) -> None:
     config, program = patient(), os.environ["TIDELOCK_PROGRAM"]
     config.key_file = key = tmp_path / "key"
-    subprocess.run([program, "add-principal", "fired", key, "--hold", "python/"], check=True)
+    name = f"fired-{os.getpid()}"
+    subprocess.run([program, "add-principal", name, key, "--hold", name], check=True)
     with Client(config) as client:
-        lease = client.acquire("python/fired", ttl=6)
-        subprocess.run([program, "revoke-principal", "fired"], check=True)
+        lease = client.acquire(name, ttl=6)
+        subprocess.run([program, "revoke-principal", name], check=True)
         assert lease.wait_for_doubt(60) and lease.trouble is Trouble.DENIED

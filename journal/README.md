@@ -162,6 +162,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [what-lease-time-counts](what-lease-time-counts.md): the rule for lease time, three that lost, and where P7 and P8 conflict.
 - [some-of-a-pool](some-of-a-pool.md): any k of 64 names in one step, and why the pool is not in the machine.
 - [why-a-lease-ended](why-a-lease-ended.md): the last renewal without storing it, and how a library tells a pause from a cut.
+- [many-principals](many-principals.md): what stands between 1,000 principals and 30,000. Not built.
 - [anchors](anchors.md): etcd's leases as rows of the record store, the pace of their expiry, and why they wait out doubt.
 - [records](records.md): permanent values beside the leases: one guarded commit, pages in slices, and what a loss makes of them.
 - [causes-decide](causes-decide.md): how gangs join their lines at once, take turns, and date the changes that they put off.

@@ -144,7 +144,8 @@ class Records(WithGateway):
         (change,) = next(commits(headers={"Last-Event-ID": first}, after=start))["changes"]
         self.assertEqual((change["key"], change["exists"]), ("a/1", False))
         old = self.call("watch-records", space="s", after="1")
-        self.assertEqual((old["code"], old["earliest"]), ("history_gone", start))
+        floor = str(int(start) - 1)  # A new space has two revisions.
+        self.assertEqual((old["code"], old["earliest"]), ("history_gone", floor))
 
     def test_bad_requests_are_refused_with_their_causes_and_change_nothing(self):
         revision = self.do("put-record", key="k")["revision"]

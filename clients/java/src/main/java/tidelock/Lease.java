@@ -222,10 +222,15 @@ public final class Lease implements AutoCloseable {
       boolean preempted = failure.getMessage().contains("it was preempted");
       doubt.raise(preempted ? Trouble.PREEMPTED : Trouble.REVOKED);
       renewals.stop();
-    } else if (failure.is("denied") || failure.is("unauthenticated")) {
+    }
+    noteIfDenied(failure);
+    log(failure);
+  }
+
+  void noteIfDenied(TidelockException failure) {
+    if (failure.is("denied") || failure.is("unauthenticated")) {
       doubt.expect(Trouble.DENIED);
     }
-    log(failure);
   }
 
   private void write(String path, Map<String, ?> body)

@@ -60,6 +60,7 @@ final class RenewalGroup {
     try {
       kept = gateway.decode(exchange.request, answer, Answer.class).kept();
     } catch (TidelockException failure) {
+      named.forEach(lease -> lease.onGroupRefused(failure));
       Lease.log(failure);
       // Single renewals would meet the same, and then be a backlog.
       if (failure.is("unavailable") || failure.is("unauthenticated")) {

@@ -97,6 +97,10 @@ final class Renewals {
     onRenewed(sent, ttl.toMillis() * 99 / 100 - 1);
   }
 
+  void onGroupRefused(TidelockException failure) {
+    lease.noteIfDenied(failure);
+  }
+
   /** Only a renewal of its own tells why. */
   void onNotKept() {
     if (!goesAlone) {

@@ -9,6 +9,7 @@ import static tidelock.ClientTest.KEY;
 import static tidelock.ClientTest.LONG;
 import static tidelock.ClientTest.URL;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,11 +18,13 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import org.junit.Rule;
 import org.junit.Test;
+import org.junit.rules.TemporaryFolder;
 import org.junit.rules.Timeout;
 
 /** Nothing keeps a doubt from being raised. It runs against the cluster of ClientTest. */
 public final class DoubtTest {
   @Rule public final Timeout timeout = Timeout.seconds(90);
+  @Rule public final TemporaryFolder folder = new TemporaryFolder();
 
   private static void runStarved(String lack, String stack) throws Exception {
     ProcessBuilder command = new ProcessBuilder(
@@ -81,6 +84,22 @@ public final class DoubtTest {
       wire.renewalsToSilence.set(Integer.MAX_VALUE);
       assertEquals(Trouble.CUT_OFF, troubleOf(cutOff));
     }
+  }
+
+  private static void operate(String... words) throws Exception {
+    List<String> command = new ArrayList<>(List.of(System.getenv("TIDELOCK_PROGRAM")));
+    command.addAll(List.of(words));
+    assertEquals(0, new ProcessBuilder(command).inheritIO().start().waitFor());
+  }
+
+  @Test
+  public void aHolderWhoseKeyWasRevokedIsDenied() throws Exception {
+    String name = "java-fired-" + System.nanoTime();
+    Path key = folder.getRoot().toPath().resolve("key");
+    operate("add-principal", name, key.toString(), "--hold", name);
+    Lease lease = new Client(URL, key).acquire(name, Terms.ofTtl(Duration.ofSeconds(8)));
+    operate("revoke-principal", name);
+    assertEquals(Trouble.DENIED, troubleOf(lease));
   }
 
   private static long libraryThreads() {

@@ -1,6 +1,5 @@
 #include "gateway/gateway.h"
 
-#include <sys/resource.h>
 
 #include "base/error.h"
 #include "gateway/calls.h"
@@ -147,27 +146,10 @@ class Router final : public http::Handler {
   Upstream upstream_;
 };
 
-std::size_t make_room_for_connections(const Gateway::Options& options) {
-  constexpr std::size_t kFewestPerThread = 8;
-  const std::size_t other_files = 512 + 8 * options.threads;  // Enough for a monitor beside it.
-  rlimit files{};
-  net::require(::getrlimit(RLIMIT_NOFILE, &files), "read the limit on open files");
-  files.rlim_cur =
-      std::clamp<rlim_t>(options.max_connections + other_files, files.rlim_cur, files.rlim_max);
-  net::require(::setrlimit(RLIMIT_NOFILE, &files), "raise the limit on open files");
-  const std::size_t room = std::min(options.max_connections,
-                                    files.rlim_cur - std::min<rlim_t>(files.rlim_cur, other_files));
-  if (room >= kFewestPerThread * options.threads) return room;
-  throw Error(
-      "there is room for {} connections, and each thread needs {}; raise --max-connections or "
-      "`ulimit -n`",
-      room, kFewestPerThread);
-}
-
 }  // namespace
 
 Gateway::Gateway(const config::Config& config, const http::Listen& listen, const Options& options)
-    : max_connections_(make_room_for_connections(options)),
+    : max_connections_(http::make_room_for_connections(options.max_connections, options.threads)),
       server_(listen, {.threads = options.threads,
                        .max_connections = max_connections_,
                        .max_header_bytes = 16 << 10}) {

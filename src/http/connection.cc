@@ -6,6 +6,7 @@
 #include <boost/beast/http/chunk_encode.hpp>
 #include <boost/beast/http/status.hpp>
 
+#include "http/grpc_connection.h"
 #include "http/request_reader.h"
 #include "net/clock.h"
 
@@ -151,7 +152,20 @@ class Connection final : public Exchange,
                          });
   }
 
+  // The preface of HTTP/2 begins with a method that HTTP/1.1 does not have.
   void parse() {
+    constexpr ByteView kPreface = "PRI ";
+    const ByteView text(static_cast<const char*>(unparsed_.data().data()), unparsed_.size());
+    if (stage_ != Stage::kNew || !around_.settings.speaks_grpc ||
+        !kPreface.starts_with(text.substr(0, kPreface.size()))) {
+      return parse_request();
+    }
+    if (text.size() < kPreface.size()) return read();
+    around_.roster.remove(*this);
+    serve_grpc({shared_from_this(), &transport_}, host(), text, around_);
+  }
+
+  void parse_request() {
     contain([this] {
       if (const std::optional fault = reader_->read(unparsed_)) {
         return refuse(fault->status, fault->why);

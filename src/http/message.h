@@ -34,6 +34,7 @@ enum class Status : std::uint16_t {
   kTooManyRequests = 429,
   kHeadersTooLarge = 431,
   kInternalError = 500,
+  kNotImplemented = 501,
   kUnavailable = 503,
   kGatewayTimeout = 504,
 };

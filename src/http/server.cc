@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
@@ -150,7 +151,7 @@ class EventLoop final : public Loop {
 // A file's ctime also moves when it is renamed into place, or its permissions are mended.
 std::string version_of_tls_files(const Listen& listen) {
   std::string version;
-  for (const std::filesystem::path& file : {listen.certificate, listen.certificate_key}) {
+  for (const std::filesystem::path& file : {listen.certificate, listen.certificate_key, listen.client_ca}) {
     struct stat now {};
     if (::stat(file.c_str(), &now) < 0) continue;
     version += fmt::format("{} {} {}.{};", now.st_ino, now.st_size, now.st_ctim.tv_sec,
@@ -159,8 +160,10 @@ std::string version_of_tls_files(const Listen& listen) {
   return version;
 }
 
-SharedTls tls_for(const Listen& listen) {
-  if (!listen.certificate.empty()) return std::make_shared<asio::ssl::context>(load_tls(listen));
+SharedTls tls_for(const Listen& listen, const Settings& settings) {
+  if (!listen.certificate.empty()) {
+    return std::make_shared<asio::ssl::context>(load_tls(listen, settings));
+  }
   if (listen.address.is_loopback() || !listen.has_secrets) return nullptr;
   throw Error(
       "bearer tokens would reach {} in the clear; add --certificate and --certificate-key, or "
@@ -169,6 +172,23 @@ SharedTls tls_for(const Listen& listen) {
 }
 
 }  // namespace
+
+std::size_t make_room_for_connections(std::size_t connections, std::size_t threads) {
+  constexpr std::size_t kFewestPerThread = 8;
+  const std::size_t other_files = 512 + 8 * threads;  // Enough for a monitor beside it.
+  rlimit files{};
+  net::require(::getrlimit(RLIMIT_NOFILE, &files), "read the limit on open files");
+  files.rlim_cur =
+      std::clamp<rlim_t>(connections + other_files, files.rlim_cur, files.rlim_max);
+  net::require(::setrlimit(RLIMIT_NOFILE, &files), "raise the limit on open files");
+  const std::size_t room = std::min(connections,
+                                    files.rlim_cur - std::min<rlim_t>(files.rlim_cur, other_files));
+  if (room >= kFewestPerThread * threads) return room;
+  throw Error(
+      "there is room for {} connections, and each thread needs {}; raise --max-connections or "
+      "`ulimit -n`",
+      room, kFewestPerThread);
+}
 
 struct Server::Parts {
   Parts(Listen where, Settings chosen) : settings(std::move(chosen)), listen(std::move(where)) {}
@@ -194,7 +214,7 @@ struct Server::Parts {
   Settings settings;
   Listen listen;
   std::string tls_version = version_of_tls_files(listen);
-  SharedTls tls = tls_for(listen);  // Guarded by tls_mutex.
+  SharedTls tls = tls_for(listen, settings);  // Guarded by tls_mutex.
   net::Descriptor listener = listen_on(listen.address);
   std::string url;
   std::mutex tls_mutex;
@@ -237,7 +257,7 @@ void Server::drain(Duration limit) {
 bool Server::reload_certificate() {
   const std::string version = version_of_tls_files(parts_->listen);
   if (std::exchange(parts_->tls_version, version) == version) return false;
-  SharedTls tls = tls_for(parts_->listen);
+  SharedTls tls = tls_for(parts_->listen, parts_->settings);
   const std::scoped_lock lock(parts_->tls_mutex);
   parts_->tls.swap(tls);
   return true;

@@ -1,4 +1,5 @@
-// The HTTP/1.1 and TLS server of the monitor and the gateway, on Boost.Beast.
+// The HTTP/1.1, gRPC and TLS server of the monitor, the gateway and the etcd front, on Boost.Beast
+// and nghttp2.
 #pragma once
 
 #include <cstddef>
@@ -9,6 +10,7 @@
 
 #include "base/time.h"
 #include "http/message.h"
+#include "http/rpc.h"
 #include "net/address.h"
 
 namespace tidelock::http {
@@ -40,6 +42,11 @@ class Handler {
   // Words the server's own refusal of a request that is malformed, too large, too slow or one too
   // many.
   [[nodiscard]] virtual Response refusal(Status status, std::string_view why) const = 0;
+  // For a server that speaks gRPC. It may give null only after it has finished the call.
+  [[nodiscard]] virtual std::shared_ptr<Rpc::Listener> open_rpc(const RpcHead& /*head*/, Rpc& rpc) {
+    rpc.finish({RpcStatus::Code::kUnimplemented});
+    return nullptr;
+  }
 };
 
 using MakeHandler = std::function<std::unique_ptr<Handler>(Loop&)>;
@@ -49,6 +56,7 @@ struct Listen {
   std::filesystem::path certificate;  // With these it speaks TLS, as it must beyond loopback.
   std::filesystem::path certificate_key;
   bool has_secrets = true;  // If no request or response has one, it needs no TLS anywhere.
+  std::filesystem::path client_ca;  // If given, each client must show a certificate from it.
 };
 
 struct Settings {
@@ -63,7 +71,13 @@ struct Settings {
   Duration idle_timeout =
       2min;         // Between requests. Load balancers usually close theirs after 60 s.
   Headers headers;  // For every response.
+  bool speaks_grpc = false;  // To a client that begins with the preface of HTTP/2.
+  RpcStatus too_large;       // Ends a call that has a message of over `max_body_bytes`.
 };
+
+// Raises the process's limit on open files, and returns how many of the connections it then has
+// room for. Throws Error if that is too few.
+[[nodiscard]] std::size_t make_room_for_connections(std::size_t connections, std::size_t threads);
 
 class Server {
  public:

@@ -27,9 +27,30 @@ void require_readable_text(const std::filesystem::path& file) {
   }
 }
 
+void require_client_certificates(SSL_CTX* tls, const std::filesystem::path& authorities) {
+  require_readable_text(authorities);
+  if (::SSL_CTX_load_verify_file(tls, authorities.c_str()) != 1) {
+    throw Error("cannot use {}; it must have the certificates of authorities, in PEM",
+                authorities.string());
+  }
+  ::SSL_CTX_set_client_CA_list(tls, ::SSL_load_client_CA_file(authorities.c_str()));
+  ::SSL_CTX_set_verify(tls, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  constexpr unsigned char kName = 1;  // Without one, a client that resumes a session is refused.
+  ::SSL_CTX_set_session_id_context(tls, &kName, 1);
+}
+
+// HTTP/2 serves only gRPC, whose clients offer nothing else. So HTTP/1.1 comes first.
+int choose_protocol(SSL*, const unsigned char** chosen, unsigned char* size,
+                    const unsigned char* offered, unsigned offered_size, void*) {
+  static constexpr unsigned char kOurs[] = "\x08http/1.1\x02h2";
+  const int result = ::SSL_select_next_proto(const_cast<unsigned char**>(chosen), size, kOurs,
+                                             sizeof kOurs - 1, offered, offered_size);
+  return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+}
+
 }  // namespace
 
-asio::ssl::context load_tls(const Listen& listen) {
+asio::ssl::context load_tls(const Listen& listen, const Settings& settings) {
   require_readable_text(listen.certificate);
   require_readable_text(listen.certificate_key);
   asio::ssl::context tls(asio::ssl::context::tls_server);
@@ -46,6 +67,8 @@ asio::ssl::context load_tls(const Listen& listen) {
         "no passphrase",
         listen.certificate.string(), listen.certificate_key.string());
   }
+  if (!listen.client_ca.empty()) require_client_certificates(native, listen.client_ca);
+  if (settings.speaks_grpc) ::SSL_CTX_set_alpn_select_cb(native, choose_protocol, nullptr);
   return tls;
 }
 

@@ -20,9 +20,9 @@ using ErrorCode = boost::system::error_code;
 using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
 
 // Throws Error unless the files are a certificate chain and its key.
-[[nodiscard]] asio::ssl::context load_tls(const Listen& listen);
+[[nodiscard]] asio::ssl::context load_tls(const Listen& listen, const Settings& settings);
 
-// One operation at a time. `done` must keep the transport alive.
+// One read and one write at a time. `done` must keep the transport alive.
 class Transport {
  public:
   using Done = absl::AnyInvocable<void(ErrorCode, std::size_t bytes)>;

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
-tidelock_library(cli CLI11::CLI11 nlohmann_json::nlohmann_json tidelock_api tidelock_gateway
-                 tidelock_monitor tidelock_trail)
+tidelock_library(cli CLI11::CLI11 nlohmann_json::nlohmann_json tidelock_api tidelock_etcd
+                 tidelock_gateway tidelock_monitor tidelock_trail)
 
 add_executable(tidelock main.cc)
 target_link_libraries(tidelock PRIVATE tidelock_cli)

@@ -111,6 +111,7 @@ void add_accept_loss(Commands& commands);
 void add_servers(Commands& commands);
 void add_monitoring(Commands& commands);
 void add_gateway(Commands& commands);
+void add_etcd(Commands& commands);
 void add_maintenance(Commands& commands);
 void add_reconfiguration(Commands& commands);
 void add_member_commands(Commands& commands);

@@ -27,6 +27,7 @@ void add_all(Commands& commands) {
   add_servers(commands);
   add_monitoring(commands);
   add_gateway(commands);
+  add_etcd(commands);
   commands.begin_family("Maintenance");
   add_maintenance(commands);
   add_member_commands(commands);

@@ -50,7 +50,11 @@ struct RecordQuery {
       revision;  // A list is at this, and changes are after it. Zero: the newest.
   // A list that has this many bytes ends with its page, and has `more`.
   std::size_t enough_bytes = SIZE_MAX;
+  leases::RecordRevision through{};  // Changes end with this. Zero: the newest.
 };
+
+[[nodiscard]] leases::RecordRead::Keys keys_around(
+    const leases::KeyRange& range);  // The narrowest.
 
 [[nodiscard]] leases::Problem find_problem_in(const RecordQuery& query);
 // All the records, or the first `limit` unless that is zero, as of one revision.

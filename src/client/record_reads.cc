@@ -13,15 +13,6 @@ namespace {
 using leases::RecordRead;
 using leases::RecordSlice;
 
-// The narrowest that has all of `range`.
-RecordRead::Keys keys_around(const leases::KeyRange& range) {
-  if (!range.end) return {range.from};
-  const auto [from, end] = std::ranges::mismatch(range.from, *range.end);
-  const bool is_prefix = from != range.from.end() && range.end->end() - end == 1 &&
-                         static_cast<std::uint8_t>(*end) == static_cast<std::uint8_t>(*from) + 1;
-  return {range.from, static_cast<std::uint16_t>(from - range.from.begin() + (is_prefix ? 1 : 0))};
-}
-
 // Reads pages, one after another. The slices of each are read at once.
 class Pager : public std::enable_shared_from_this<Pager> {
  public:
@@ -171,7 +162,7 @@ class Follower : public Pager {
 
  private:
   void read_on(Instant now) {
-    read_page(RecordRead::Changes{keys_around(query_.keys), query_.revision}, now);
+    read_page(RecordRead::Changes{keys_around(query_.keys), query_.revision, query_.through}, now);
   }
 
   void on_page(Page page, Instant now) override {
@@ -191,6 +182,14 @@ class Follower : public Pager {
 };
 
 }  // namespace
+
+RecordRead::Keys keys_around(const leases::KeyRange& range) {
+  if (!range.end) return {range.from};
+  const auto [from, end] = std::ranges::mismatch(range.from, *range.end);
+  const bool is_prefix = from != range.from.end() && range.end->end() - end == 1 &&
+                         static_cast<std::uint8_t>(*end) == static_cast<std::uint8_t>(*from) + 1;
+  return {range.from, static_cast<std::uint16_t>(from - range.from.begin() + (is_prefix ? 1 : 0))};
+}
 
 leases::Problem find_problem_in(const RecordQuery& query) {
   const leases::Problem problem = leases::find_problem_in_space(query.space);

@@ -1,6 +1,5 @@
 #include "gateway/gateway.h"
 
-
 #include "base/error.h"
 #include "gateway/calls.h"
 #include "gateway/requests.h"

@@ -239,10 +239,11 @@ nghttp2_session_callbacks* GrpcConnection::callbacks() {
     }
     return 0;
   });
-  ::nghttp2_session_callbacks_set_on_stream_close_callback(all, [](auto, auto id, auto, void* self) {
-    of(self).remove_stream(id);
-    return 0;
-  });
+  ::nghttp2_session_callbacks_set_on_stream_close_callback(all,
+                                                           [](auto, auto id, auto, void* self) {
+                                                             of(self).remove_stream(id);
+                                                             return 0;
+                                                           });
   return all;
 }
 

@@ -151,7 +151,8 @@ class EventLoop final : public Loop {
 // A file's ctime also moves when it is renamed into place, or its permissions are mended.
 std::string version_of_tls_files(const Listen& listen) {
   std::string version;
-  for (const std::filesystem::path& file : {listen.certificate, listen.certificate_key, listen.client_ca}) {
+  for (const std::filesystem::path& file :
+       {listen.certificate, listen.certificate_key, listen.client_ca}) {
     struct stat now {};
     if (::stat(file.c_str(), &now) < 0) continue;
     version += fmt::format("{} {} {}.{};", now.st_ino, now.st_size, now.st_ctim.tv_sec,
@@ -178,11 +179,10 @@ std::size_t make_room_for_connections(std::size_t connections, std::size_t threa
   const std::size_t other_files = 512 + 8 * threads;  // Enough for a monitor beside it.
   rlimit files{};
   net::require(::getrlimit(RLIMIT_NOFILE, &files), "read the limit on open files");
-  files.rlim_cur =
-      std::clamp<rlim_t>(connections + other_files, files.rlim_cur, files.rlim_max);
+  files.rlim_cur = std::clamp<rlim_t>(connections + other_files, files.rlim_cur, files.rlim_max);
   net::require(::setrlimit(RLIMIT_NOFILE, &files), "raise the limit on open files");
-  const std::size_t room = std::min(connections,
-                                    files.rlim_cur - std::min<rlim_t>(files.rlim_cur, other_files));
+  const std::size_t room =
+      std::min(connections, files.rlim_cur - std::min<rlim_t>(files.rlim_cur, other_files));
   if (room >= kFewestPerThread * threads) return room;
   throw Error(
       "there is room for {} connections, and each thread needs {}; raise --max-connections or "

@@ -55,7 +55,7 @@ struct Listen {
   net::Address address;               // Port zero is any free one.
   std::filesystem::path certificate;  // With these it speaks TLS, as it must beyond loopback.
   std::filesystem::path certificate_key;
-  bool has_secrets = true;  // If no request or response has one, it needs no TLS anywhere.
+  bool has_secrets = true;          // If no request or response has one, it needs no TLS anywhere.
   std::filesystem::path client_ca;  // If given, each client must show a certificate from it.
 };
 
@@ -69,8 +69,8 @@ struct Settings {
   // from its first byte; and for the client to take any more of a response.
   Duration io_timeout = 5s;
   Duration idle_timeout =
-      2min;         // Between requests. Load balancers usually close theirs after 60 s.
-  Headers headers;  // For every response.
+      2min;                  // Between requests. Load balancers usually close theirs after 60 s.
+  Headers headers;           // For every response.
   bool speaks_grpc = false;  // To a client that begins with the preface of HTTP/2.
   RpcStatus too_large;       // Ends a call that has a message of over `max_body_bytes`.
 };

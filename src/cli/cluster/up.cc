@@ -13,7 +13,9 @@
 #include "base/error.h"
 #include "cli/cluster/stop_signals.h"
 #include "cli/keys/principals.h"
+#include "cli/leases/access.h"
 #include "cli/output.h"
+#include "etcd/front.h"
 #include "gateway/gateway.h"
 #include "monitor/monitor.h"
 #include "net/clock.h"
@@ -34,8 +36,10 @@ bool output_closes_within(Duration wait) {
 
 class Session {
  public:
-  Session(const Options& options, const config::Config& config)
-      : options_(options), cluster_(options.config_file, config, {}) {}
+  Session(const Options& options, const config::Config& config, std::string etcd_address)
+      : options_(options),
+        etcd_address_(std::move(etcd_address)),
+        cluster_(options.config_file, config, {}) {}
 
   // The libraries' test helpers read these lines, in this order. A test that dies closes its pipe.
   void run_for_a_test() {
@@ -43,13 +47,15 @@ class Session {
     provide_client_key();
     const net::Address any_port = net::Address::resolve(gateway::kUsualAddress).with_port(0);
     gateway_.emplace(cluster_.config(), http::Listen{any_port}, gateway::Gateway::Options{});
+    start_etcd();
     const std::string key = cluster_.config().client_key;
     if (options_.json) {
-      print(options_,
-            {{"config", options_.config_file}, {"key", key}, {"gateway", gateway_->url()}});
+      print_with_etcd(
+          {{"config", options_.config_file}, {"key", key}, {"gateway", gateway_->url()}});
     } else {
       say("TIDELOCK_CONFIG={}\nTIDELOCK_KEY={}\nTIDELOCK_GATEWAY={}\n", options_.config_file, key,
           gateway_->url());
+      if (etcd_) say("ETCDCTL_ENDPOINTS={}\n", etcd_->url());
     }
     while (!stop_.arrive_within(0s) && !output_closes_within(kLookEvery)) continue;
   }
@@ -59,6 +65,7 @@ class Session {
     provide_client_key();
     start_http(monitor_, monitor::kUsualAddress, options_.config_file);
     start_http(gateway_, gateway::kUsualAddress, cluster_.config(), gateway::Gateway::Options{});
+    start_etcd();
     welcome();
     const server::ClusterStatus status = cluster_.status();
     if (status.serving() && status.replicas[*status.leader()]->grants_in > 0s) {
@@ -118,6 +125,26 @@ class Session {
     }
   }
 
+  void start_etcd() {
+    if (etcd_address_.empty()) return;
+    const etcd::Front::Options front;
+    const Access access;
+    api::Administrator admin = access.connect_as_admin(options_);
+    if (!admin.space(front.space).info().wait()) {
+      const Result<SpaceInfo> added =
+          admin.change_space({front.space, leases::RecordWrite::Add{}}).wait();
+      if (!added) throw Error("cannot make the space {}: {}", front.space, added.failure().message);
+    }
+    api::Setup setup = access.setup_as_admin(options_);
+    setup.sources.warn = api::warn_on_standard_error;
+    etcd_.emplace(setup, http::Listen{net::Address::resolve(etcd_address_)}, front);
+  }
+
+  void print_with_etcd(Json facts) const {
+    if (etcd_) facts["etcd"] = etcd_->url();
+    print(options_, facts);
+  }
+
   // A browser sends nobody what follows the #.
   [[nodiscard]] std::string link_to_page() const {
     const seal::Keyring keyring = seal::read_keyring(cluster_.config().cluster_key);
@@ -127,7 +154,7 @@ class Session {
 
   void welcome() const {
     if (options_.json) {
-      print(options_, {{"serving", true},
+      print_with_etcd({{"serving", true},
                        {"config", options_.config_file},
                        {"page", link_to_page()},
                        {"gateway", gateway_->url()}});
@@ -140,6 +167,7 @@ class Session {
           std::ranges::count(config.sequencers, false, &config::Sequencer::vacant));
       say("Its status page is at {}\n", link_to_page());
       say("Its HTTP gateway is at {}\n", gateway_->url());
+      if (etcd_) say("Its etcd front is at {}\n", etcd_->url());
       say("Its configuration, keys, data and logs are in {}. In another shell, try:\n\n",
           absolute(cluster_.config_file()).parent_path().string());
       for (const char* words :
@@ -174,16 +202,19 @@ class Session {
   }
 
   const Options& options_;
+  std::string etcd_address_;  // Empty for none.
   StopSignals stop_;
   server::LocalCluster cluster_;
   std::optional<monitor::Monitor> monitor_;
   std::optional<gateway::Gateway> gateway_;
+  std::optional<etcd::Front> etcd_;
   std::set<Member> reported_;
 };
 
 struct Up {
   std::optional<std::size_t> proxies;
   bool temporary = false;
+  std::string etcd;
   const CLI::Option* config_flag = nullptr;
 
   void declare(CLI::App& app) {
@@ -191,6 +222,9 @@ struct Up {
     app.add_option("--proxies", proxies, "Run this many proxies, now and in later runs")
         ->type_name("N")
         ->check(CLI::Range(std::size_t{0}, nopaxos::kMaxProxies));
+    app.add_option("--etcd", etcd,
+                   "Serve etcd's clients on this loopback address, from the space etcd")
+        ->type_name("HOST:PORT");
     app.add_flag("--temporary", temporary,
                  "For tests: make a new cluster, ignoring --config. Delete it on Ctrl-C, or once "
                  "the pipe from standard output is closed");
@@ -203,8 +237,10 @@ struct Up {
     if (config_flag->count() == 0) options.config_file = kLocalConfig;
     const config::Path file = options.config_file;
     if (exists(file) && proxies) server::set_local_proxies(file, *proxies);
-    Session(options, exists(file) ? options.load_config()
-                                  : server::default_config(file, proxies.value_or(0)))
+    Session(
+        options,
+        exists(file) ? options.load_config() : server::default_config(file, proxies.value_or(0)),
+        etcd)
         .run();
     return Exit::kDone;
   }
@@ -225,7 +261,7 @@ struct Up {
     config.layout.segment_bytes = 1 << 20;  // Many tests may run at once.
     config.protocol.snapshot_after_bytes = 16 << 20;
     config.frontend_threads = 1;
-    Session(options, config).run_for_a_test();
+    Session(options, config, etcd).run_for_a_test();
     return Exit::kDone;
   }
 };

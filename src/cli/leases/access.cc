@@ -85,13 +85,19 @@ ClientOptions Access::client_options(const Options& options) const {
 Client Access::connect(const Options& options) const { return Client(client_options(options)); }
 
 api::Administrator Access::connect_as_admin(const Options& options) const {
+  const api::Setup setup = setup_as_admin(options);
+  return {setup.config, setup.key, timeout};
+}
+
+api::Setup Access::setup_as_admin(const Options& options) const {
   const config::Config config = api::read_config(client_options(options));
+  const client::Settings settings{.retry_for = timeout, .resolve_for = timeout};
   if (key_file.empty() && ::access(config.cluster_key.c_str(), R_OK) == 0) {
     // The cluster key's calls go only to the sequencers, and follow no route.
-    return {server::with_present_members(config, std::min<Millis>(timeout / 5, 2s)),
-            seal::read_keyring(config.cluster_key), timeout};
+    return {server::with_present_members(config, std::min<Millis>(timeout / 5, 2s)), settings,
+            seal::read_keyring(config.cluster_key).issue(leases::kOperator)};
   }
-  return {config, seal::read_principal_key(config.client_key), timeout};
+  return {config, settings, seal::read_principal_key(config.client_key)};
 }
 
 }  // namespace tidelock::cli

@@ -27,6 +27,8 @@ struct Access {
   [[nodiscard]] Client connect(const Options& options) const;
   // With --key, or else the cluster key if this user can read it, or else the client key.
   [[nodiscard]] api::Administrator connect_as_admin(const Options& options) const;
+  [[nodiscard]] api::Setup setup_as_admin(
+      const Options& options) const;  // The same, with no sources.
 };
 
 }  // namespace tidelock::cli

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "api/engine.h"
+#include "client/record_calls.h"
+#include "etcd/errors.h"
+
+namespace tidelock::etcd {
+
+// The front's clients of the cluster, each with a thread. One only reads, since a read that follows
+// a pending write goes through the log. Its thread is the **core**, which runs all of etcd's logic.
+// Only post() and close() are for other threads.
+class Cluster {
+ public:
+  // It runs on a writer's thread, so it may use only what it has captured.
+  using Write = std::function<void(client::RecordPort, const Bytes& space, Instant now,
+                                   client::ReplyHandler)>;
+
+  Cluster(const api::Setup& setup, Bytes space);
+  ~Cluster() { close(); }
+
+  void post(std::invocable auto job) {
+    reader_->post([job = std::move(job)](Instant) mutable { job(); });
+  }
+  void close();  // From then on, a job runs in its caller's thread.
+
+  void write(Write write, client::ReplyHandler on_reply);  // The reply comes on the core.
+  [[nodiscard]] bool is_writing() const;
+  [[nodiscard]] api::Engine& reader() { return *reader_; }
+  [[nodiscard]] const Bytes& space() const { return space_; }
+
+  // The error for a reply that its caller has no use for. etcd's texts have no room for the cause,
+  // so these two log it.
+  [[nodiscard]] const Status* explain(const client::Reply& reply);
+  [[nodiscard]] const Status* refuse(const Status& status, const std::string& cause);
+
+  [[nodiscard]] static Instant now() { return net::now_counting_suspend(); }
+
+ private:
+  struct Writer {
+    std::shared_ptr<api::Engine> engine;
+    std::size_t load = 0;
+  };
+
+  Bytes space_;
+  std::function<void(const std::string&)> warn_;
+  Instant quiet_until_ = Instant::min();
+  std::shared_ptr<api::Engine> reader_;
+  std::vector<Writer> writers_;
+};
+
+}  // namespace tidelock::etcd

@@ -1,0 +1,245 @@
+// Locks and elections, with the keys that etcd's `concurrency` package uses, so both can contend.
+// Each contender has the key NAME/LEASE, and the one whose key is oldest holds the lock or leads.
+#include <fmt/core.h>
+
+#include "etcd/services.h"
+
+namespace tidelock::etcd {
+namespace {
+
+constexpr std::chrono::seconds kTtlWithoutLease = 60s;
+
+KeyRange contenders_for(const Bytes& name) { return {name + '/', name + char{'/' + 1}}; }
+
+const Version* leader_at(const Mirror& mirror, const KeyRange& contenders, Revision at) {
+  const Version* leader = nullptr;
+  mirror.scan(contenders, at, [&](const Version& each) {
+    if (leader == nullptr || each.created < leader->created) leader = &each;
+  });
+  return leader;
+}
+
+void announce(Call& call, const Version& leader, Revision revision) {
+  pb::LeaderResponse response;
+  describe(row_of(leader), *response.mutable_kv());
+  call.answer(std::move(response), revision);
+}
+
+void add_put(pb::TxnRequest& txn, const Bytes& key, const Bytes& value, std::int64_t lease) {
+  pb::PutRequest& put = *txn.add_success()->mutable_request_put();
+  put.set_key(key);
+  put.set_value(value);
+  put.set_lease(lease);
+}
+
+void add_delete(pb::TxnRequest& txn, const Bytes& key) {
+  txn.add_success()->mutable_request_delete_range()->set_key(key);
+}
+
+pb::Compare& add_compare(pb::TxnRequest& txn, const Bytes& key, pb::Compare::Target target) {
+  pb::Compare& compare = *txn.add_compare();
+  compare.set_key(key);
+  compare.set_target(target);
+  return compare;
+}
+
+// Calls back with the changes of some keys from now on, or with none if some were missed.
+class Alert final : public Watcher {
+ public:
+  Alert(const Mirror& mirror, KeyRange keys, std::function<void(Changes)> ring)
+      : Watcher(std::move(keys), mirror.revision().next()), ring_(std::move(ring)) {}
+
+  std::size_t take(Changes changes) override {
+    ring_(changes);
+    return changes.size();
+  }
+  void on_compacted() override { ring_({}); }
+
+ private:
+  std::function<void(Changes)> ring_;
+};
+
+// A Lock or a Campaign. It always puts its key, even if the lease has one in line, and withdraws
+// only that put. So a cancelled call's withdrawal, however late, cannot take the lock from a retry.
+class Contender final : public Session, public std::enable_shared_from_this<Contender> {
+ public:
+  enum class For : bool { kLock, kElection };
+
+  Contender(Core& core, CallPointer call, pb::ContendRequest request, For purpose)
+      : core_(core), call_(std::move(call)), request_(std::move(request)), purpose_(purpose) {}
+
+  void begin() {
+    if (request_.lease() != 0) return join(request_.lease());
+    grant_lease(core_, call_, 0, kTtlWithoutLease,
+                [self = shared_from_this()](std::int64_t id, Revision) { self->join(id); });
+  }
+
+  void on_over() override {
+    if (alert_) core_.watchers.remove(std::exchange(alert_, nullptr));
+    if (!withdraws_) return;
+    pb::TxnRequest txn;
+    add_compare(txn, key_, pb::Compare::MOD).set_mod_revision(number(joined_));
+    add_delete(txn, key_);
+    core_.transact(std::move(txn), [](auto&&...) {});
+  }
+
+ private:
+  void join(std::int64_t lease) {
+    request_.set_lease(lease);
+    key_ = fmt::format("{}/{:x}", request_.name(), lease);
+    pb::TxnRequest txn;
+    add_put(txn, key_, purpose_ == For::kElection ? request_.value() : "", lease);
+    core_.transact(std::move(txn), std::bind_front(&Contender::on_joined, shared_from_this()));
+  }
+
+  void on_joined(const Status* failure, const pb::TxnResponse& response) {
+    if (failure != nullptr) return call_->finish(*failure);
+    joined_ = revision_of(response.header().revision());
+    created_ = core_.mirror().find(key_, joined_)->created;
+    // A lease that held the lock before this call keeps it.
+    withdraws_ = created_ == joined_ || predecessor() != nullptr;
+    call_->keep(shared_from_this());
+    if (!call_->is_over()) look();
+  }
+
+  [[nodiscard]] const Version* predecessor() const {
+    const Version* last = nullptr;
+    const Mirror& mirror = core_.mirror();
+    mirror.scan(contenders_for(request_.name()), mirror.revision(), [&](const Version& each) {
+      if (each.created < created_ && (last == nullptr || each.created > last->created))
+        last = &each;
+    });
+    return last;
+  }
+
+  void look() {
+    if (alert_) core_.watchers.remove(std::exchange(alert_, nullptr));
+    const Mirror& mirror = core_.mirror();
+    const Version* own = mirror.find(key_, mirror.revision());
+    if (own == nullptr || own->created != created_) return call_->finish(error::kSessionExpired);
+    if (const Version* ahead = predecessor()) {
+      alert_ = std::make_shared<Alert>(mirror, KeyRange{Bytes(ahead->key->text())},
+                                       [self = shared_from_this()](auto) { self->look(); });
+      return core_.watchers.add(alert_);
+    }
+    withdraws_ = false;
+    if (purpose_ == For::kLock) {
+      pb::LockResponse response;
+      response.set_key(key_);
+      return call_->answer(std::move(response), mirror.revision());
+    }
+    pb::CampaignResponse response;
+    pb::LeaderKey& leader = *response.mutable_leader();
+    leader.set_name(request_.name());
+    leader.set_key(key_);
+    leader.set_rev(number(created_));
+    leader.set_lease(request_.lease());
+    call_->answer(std::move(response), mirror.revision());
+  }
+
+  Core& core_;
+  CallPointer call_;
+  pb::ContendRequest request_;
+  For purpose_;
+  Bytes key_;
+  Revision joined_;
+  Revision created_;
+  bool withdraws_ = false;
+  Watchers::Pointer alert_;
+};
+
+// Announces each leader, and each value that it proclaims. A slow reader misses some, but not the
+// last.
+class Observer final : public Session,
+                       public Watcher,
+                       public std::enable_shared_from_this<Observer> {
+ public:
+  Observer(Core& core, CallPointer call, const KeyRange& contenders)
+      : Watcher(contenders, core.mirror().revision().next()),
+        core_(core),
+        call_(std::move(call)),
+        contenders_(contenders) {}
+
+  void look_at(Revision revision) {
+    const Version* leader = leader_at(core_.mirror(), contenders_, revision);
+    if (leader == nullptr) return;
+    const std::pair seen(leader->revision, Bytes(leader->key->text()));
+    if (std::exchange(announced_, seen) != seen) announce(*call_, *leader, revision);
+  }
+
+  [[nodiscard]] bool has_room() const override { return call_->has_room(); }
+  std::size_t take(Changes changes) override {
+    for (const Version* change : changes) {
+      if (has_room() || change == changes.back()) look_at(change->revision);
+    }
+    return changes.size();
+  }
+  void on_compacted() override { call_->finish(error::kCompacted); }
+  void on_over() override { core_.watchers.remove(shared_from_this()); }
+
+ private:
+  Core& core_;
+  CallPointer call_;
+  KeyRange contenders_;
+  std::pair<Revision, Bytes> announced_;
+};
+
+// Its operations run only while that leader's key is there.
+pb::TxnRequest while_leading(const pb::LeaderKey& leader) {
+  pb::TxnRequest txn;
+  add_compare(txn, leader.key(), pb::Compare::CREATE).set_create_revision(leader.rev());
+  return txn;
+}
+
+}  // namespace
+
+void serve_lock(Core& core, const CallPointer& call, pb::ContendRequest& request) {
+  std::make_shared<Contender>(core, call, std::move(request), Contender::For::kLock)->begin();
+}
+
+void serve_campaign(Core& core, const CallPointer& call, pb::ContendRequest& request) {
+  std::make_shared<Contender>(core, call, std::move(request), Contender::For::kElection)->begin();
+}
+
+void serve_unlock(Core& core, const CallPointer& call, pb::UnlockRequest& request) {
+  pb::TxnRequest txn;
+  add_delete(txn, request.key());
+  answer_with(core, call, std::move(txn), [](auto&) { return pb::Done(); });
+}
+
+void serve_resign(Core& core, const CallPointer& call, pb::ProclaimRequest& request) {
+  if (!request.has_leader()) return call->finish(error::kNoLeaderKey);
+  pb::TxnRequest txn = while_leading(request.leader());
+  add_delete(txn, request.leader().key());
+  answer_with(core, call, std::move(txn), [](auto&) { return pb::Done(); });
+}
+
+void serve_proclaim(Core& core, const CallPointer& call, pb::ProclaimRequest& request) {
+  if (!request.has_leader()) return call->finish(error::kNoLeaderKey);
+  pb::TxnRequest txn = while_leading(request.leader());
+  add_put(txn, request.leader().key(), request.value(), request.leader().lease());
+  core.transact(std::move(txn), [call](const Status* failure, const pb::TxnResponse& response) {
+    if (failure != nullptr) return call->finish(*failure);
+    if (!response.succeeded()) return call->finish(error::kNotElected);
+    call->answer(pb::Done(), revision_of(response.header().revision()));
+  });
+}
+
+void serve_leader(Core& core, const CallPointer& call, pb::LeaderRequest& request) {
+  core.when_fresh(call, [&mirror = core.mirror(), call, keys = contenders_for(request.name())] {
+    const Version* leader = leader_at(mirror, keys, mirror.revision());
+    if (leader == nullptr) return call->finish(error::kNobodyElected);
+    announce(*call, *leader, mirror.revision());
+  });
+}
+
+void serve_observe(Core& core, const CallPointer& call, pb::LeaderRequest& request) {
+  core.when_fresh(call, [&core, call, keys = contenders_for(request.name())] {
+    const auto observer = std::make_shared<Observer>(core, call, keys);
+    core.watchers.add(observer);
+    call->keep(observer);
+    observer->look_at(core.mirror().revision());
+  });
+}
+
+}  // namespace tidelock::etcd

@@ -1,0 +1,110 @@
+// The mirror plans a transaction, and the cluster commits the plan if its guards still hold. The
+// mirror then works out the answer, as of the revision just before that commit.
+#include "etcd/transaction.h"
+
+#include "etcd/evaluation.h"
+#include "etcd/txn_checks.h"
+
+namespace tidelock::etcd {
+namespace {
+
+class Transaction : public std::enable_shared_from_this<Transaction> {
+ public:
+  Transaction(Cluster& cluster, Follower& follower, pb::TxnRequest txn, TxnHandler on_end)
+      : cluster_(cluster), follower_(follower), txn_(std::move(txn)), on_end_(std::move(on_end)) {}
+
+  void begin() {
+    if (const Status* error = find_error_in(txn_)) return fail(error);
+    const bool is_loaded = mirror_.revision() != Revision{};
+    if (is_loaded && is_serializable(txn_)) return answer_now();
+    is_loaded && !only_reads(txn_) ? plan(/*is_fresh=*/false) : follower_.barrier(plan_afresh());
+  }
+
+ private:
+  [[nodiscard]] Evaluation::Terms present() const {
+    return {mirror_.revision(), mirror_.oldest_readable(), mirror_.revision().next()};
+  }
+
+  [[nodiscard]] Then plan_afresh() {
+    return [self = shared_from_this()](const Status* failure) {
+      failure != nullptr ? self->fail(failure) : self->plan(/*is_fresh=*/true);
+    };
+  }
+
+  // A mirror is fresh if it has a state that the space had since the request arrived. Only guards
+  // make up for a stale one, and only a commit has those.
+  void plan(bool is_fresh) {
+    if (only_reads(txn_)) return answer_now();
+    const Evaluation evaluation(mirror_, present(), txn_, nullptr);
+    if (evaluation.error == nullptr && !evaluation.changes.empty()) return commit(evaluation.plan);
+    is_fresh ? answer_now() : follower_.barrier(plan_afresh());
+  }
+
+  void answer_now() {
+    pb::TxnResponse response;
+    const Evaluation evaluation(mirror_, present(), txn_, &response);
+    response.mutable_header()->set_revision(number(mirror_.revision()));
+    on_end_(evaluation.error, response);
+  }
+
+  void commit(const leases::Commit& plan) {
+    client::CommitRequest request{cluster_.space()};
+    if (const leases::Problem problem = client::prepare_commit(plan, request)) {
+      return fail(cluster_.refuse(error::kTooLarge, *problem));
+    }
+    request.upload = {cluster_.reader().client().connection().random()};
+    past_ = mirror_.pin();
+    cluster_.write(
+        [request = std::move(request)](auto port, auto&, Instant now, auto on_reply) mutable {
+          client::commit(std::move(port), std::move(request), now, std::move(on_reply));
+        },
+        std::bind_front(&Transaction::on_reply, shared_from_this()));
+  }
+
+  void on_reply(const client::Reply& reply) {
+    if (const auto* done = reply.as<leases::Committed>()) {
+      return follower_.reach(done->before,
+                             std::bind_front(&Transaction::conclude, shared_from_this(), *done));
+    }
+    if (reply.as<leases::AnchorRefused>() != nullptr) return fail(&error::kLeaseNotFound);
+    const auto* conflict = reply.as<leases::GuardFailed>();
+    if (conflict == nullptr) return fail(cluster_.explain(reply));
+    if (reply.ended < give_up_at_) return follower_.reach(conflict->revision, plan_afresh());
+    fail(cluster_.refuse(error::kTimedOut, "a transaction's compared keys kept changing"));
+  }
+
+  // The commit has been made, so any error but a timeout would be a lie.
+  void conclude(const leases::Committed& done, const Status* failure) {
+    if (failure != nullptr) return fail(&error::kTimedOut);
+    pb::TxnResponse response;
+    const Evaluation evaluation(mirror_, {done.before, mirror_.kept_from(), done.revision}, txn_,
+                                &response);
+    if (evaluation.error != nullptr) {
+      return fail(cluster_.refuse(error::kTimedOut, Bytes(evaluation.error->text)));
+    }
+    mirror_.advance(evaluation.changes, done.revision);
+    response.mutable_header()->set_revision(number(done.revision));
+    on_end_(nullptr, response);
+  }
+
+  void fail(const Status* failure) {
+    pb::TxnResponse none;
+    on_end_(failure, none);
+  }
+
+  Cluster& cluster_;
+  Follower& follower_;
+  Mirror& mirror_ = follower_.mirror();
+  pb::TxnRequest txn_;
+  TxnHandler on_end_;
+  Instant give_up_at_ = Cluster::now() + cluster_.reader().client().settings().retry_for;
+  Mirror::Pin past_;
+};
+
+}  // namespace
+
+void transact(Cluster& cluster, Follower& follower, pb::TxnRequest txn, TxnHandler on_end) {
+  std::make_shared<Transaction>(cluster, follower, std::move(txn), std::move(on_end))->begin();
+}
+
+}  // namespace tidelock::etcd

@@ -1,0 +1,174 @@
+#include <algorithm>
+#include <map>
+
+#include "etcd/services.h"
+
+namespace tidelock::etcd {
+namespace {
+
+using Create = pb::WatchRequest::Create;
+
+constexpr std::int64_t kNoWatch = -1;
+constexpr std::size_t kBatchBytes = 128 << 10;
+constexpr std::size_t kFragmentBytes = 1 << 20;
+// etcd's is ten minutes. A client resumes from its last news, and a busy space's history is short.
+constexpr Duration kProgressInterval = 5s;
+
+// One stream, and its watches. Each request waits for a barrier, so they keep their order.
+class WatchStream final : public Session {
+ public:
+  WatchStream(Core& core, Call& call) : core_(core), call_(call) {}
+
+  void serve(const std::shared_ptr<const pb::WatchRequest>& request);
+  void on_over() override;
+
+ private:
+  class Watch;
+
+  [[nodiscard]] Revision revision() const { return core_.mirror().revision(); }
+  static pb::WatchResponse about(std::int64_t id) {
+    pb::WatchResponse response;
+    response.set_watch_id(id);
+    return response;
+  }
+  void send(pb::WatchResponse response) { call_.answer(std::move(response), revision()); }
+
+  void create(const std::shared_ptr<const Create>& request);
+  void cancel(std::int64_t id, Revision compacted = {});
+  void report_progress(Instant now);
+
+  Core& core_;
+  Call& call_;  // It keeps this.
+  std::map<std::int64_t, std::shared_ptr<Watch>> watches_;
+  std::int64_t next_id_ = 0;
+  bool reports_progress_ = false;
+  client::Timer progress_{core_.cluster.reader().client().connection().schedule(),
+                          [this](Instant now) { report_progress(now); }};
+};
+
+class WatchStream::Watch final : public Watcher {
+ public:
+  Watch(WatchStream& stream, std::int64_t id, std::shared_ptr<const Create> request, KeyRange keys,
+        Revision start)
+      : Watcher(std::move(keys), start), stream_(stream), id_(id), request_(std::move(request)) {}
+
+  [[nodiscard]] bool wants_progress() const { return request_->progress_notify(); }
+  [[nodiscard]] bool has_room() const override { return stream_.call_.has_room(); }
+  void on_compacted() override { stream_.cancel(id_, stream_.core_.mirror().compacted()); }
+
+  // Only fragments part the events of one revision.
+  std::size_t take(Changes changes) override {
+    pb::WatchResponse batch = about(id_);
+    std::size_t bytes = 0;
+    for (std::size_t taken = 0; taken < changes.size();) {
+      const Version& change = *changes[taken++];
+      if (!is_filtered(change)) bytes += describe_event(change, *batch.add_events());
+      const bool is_last = taken == changes.size();
+      const bool is_whole = is_last || changes[taken]->revision != change.revision;
+      const bool is_full = is_whole ? is_last || bytes >= kBatchBytes
+                                    : request_->fragment() && bytes >= kFragmentBytes;
+      if (!is_full || (batch.events().empty() && !is_unfinished_)) continue;
+      batch.set_fragment(is_unfinished_ = !is_whole);
+      stream_.call_.answer(std::exchange(batch, about(id_)), change.revision);
+      bytes = 0;
+      if (is_whole && !has_room()) return taken;
+    }
+    return changes.size();
+  }
+
+ private:
+  [[nodiscard]] bool is_filtered(const Version& change) const {
+    return std::ranges::count(request_->filters(),
+                              change.is_deletion() ? Create::NODELETE : Create::NOPUT) > 0;
+  }
+
+  std::size_t describe_event(const Version& change, pb::Event& event) const {
+    if (change.is_deletion()) event.set_type(pb::Event::DELETE);
+    describe(row_of(change), *event.mutable_kv());
+    if (request_->prev_kv() && change.revision > stream_.core_.mirror().compacted()) {
+      const Version* before = change.key->at(change.revision.previous());
+      if (before != nullptr) describe(row_of(*before), *event.mutable_prev_kv());
+    }
+    return event.ByteSizeLong();
+  }
+
+  WatchStream& stream_;
+  std::int64_t id_;
+  std::shared_ptr<const Create> request_;
+  bool is_unfinished_ = false;  // Its last message was a fragment.
+};
+
+void WatchStream::serve(const std::shared_ptr<const pb::WatchRequest>& request) {
+  if (request->has_create_request()) return create({request, &request->create_request()});
+  if (request->has_cancel_request()) return cancel(request->cancel_request().watch_id());
+  if (!request->has_progress_request()) return;
+  core_.watchers.show_news();
+  const auto is_current = [&](const auto& each) { return each.second->is_at(revision()); };
+  if (std::ranges::all_of(watches_, is_current)) send(about(kNoWatch));
+}
+
+void WatchStream::on_over() {
+  for (const auto& [id, watch] : std::exchange(watches_, {})) core_.watchers.remove(watch);
+  progress_.set(kNever);
+}
+
+void WatchStream::create(const std::shared_ptr<const Create>& request) {
+  const Bytes key = request->key().empty() ? Bytes(1, '\0') : request->key();
+  KeyRange keys = range_of(key, request->range_end());
+  std::int64_t id = request->watch_id();
+  std::string_view refusal;
+  if (id != 0 && watches_.contains(id)) {
+    refusal = "mvcc: duplicate watch ID provided on the WatchStream";
+  }
+  if (keys.end == key) refusal = "mvcc: watcher range is empty";
+  if (request->start_revision() < 0) refusal = error::kCompacted.text;
+  if (id == 0 && refusal.empty()) {
+    while (watches_.contains(id = next_id_++)) continue;
+  }
+
+  pb::WatchResponse response = about(refusal.empty() ? id : kNoWatch);
+  response.set_created(true);
+  response.set_canceled(!refusal.empty());
+  response.set_cancel_reason(std::string(refusal));
+  send(std::move(response));
+  if (!refusal.empty()) return;
+  const Revision start =
+      request->start_revision() > 0 ? revision_of(request->start_revision()) : revision().next();
+  core_.watchers.add(watches_[id] =
+                         std::make_shared<Watch>(*this, id, request, std::move(keys), start));
+  if (request->progress_notify() && !std::exchange(reports_progress_, true)) {
+    progress_.set(Cluster::now() + kProgressInterval);
+  }
+}
+
+void WatchStream::cancel(std::int64_t id, Revision compacted) {
+  const auto watch = watches_.extract(id);
+  if (watch.empty()) return;
+  core_.watchers.remove(watch.mapped());
+  pb::WatchResponse response = about(id);
+  response.set_canceled(true);
+  response.set_compact_revision(number(compacted));
+  send(std::move(response));
+}
+
+void WatchStream::report_progress(Instant now) {
+  progress_.set(now + kProgressInterval);
+  core_.watchers.show_news();
+  for (const auto& [id, watch] : watches_) {
+    if (watch->wants_progress() && watch->is_at(revision()) && call_.has_room()) send(about(id));
+  }
+}
+
+}  // namespace
+
+// The watches outlive the end of the requests.
+void serve_watch(Core& core, const CallPointer& call, std::shared_ptr<Message> request) {
+  if (!call->session()) call->keep(std::make_shared<WatchStream>(core, *call));
+  if (!request) return;
+  core.when_fresh(call, [call, request = std::move(request)] {
+    static_cast<WatchStream&>(*call->session())
+        .serve(std::static_pointer_cast<const pb::WatchRequest>(request));
+  });
+}
+
+}  // namespace tidelock::etcd

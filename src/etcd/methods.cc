@@ -21,7 +21,7 @@ void serve_status(Core& core, const CallPointer& call, pb::Nothing& /*request*/)
     const leases::SpaceInfo& space = core.follower.space();
     pb::StatusResponse response;
     response.set_version(kApiVersion);
-    response.set_dbsize(static_cast<std::int64_t>(space.kept_bytes));
+    response.set_dbsize(static_cast<std::int64_t>(space.kept_bytes + 1));  // etcdctl divides by it.
     response.set_dbsizeinuse(static_cast<std::int64_t>(space.live_bytes));
     response.set_dbsizequota(static_cast<std::int64_t>(space.quota.bytes));
     response.set_leader(core.members.list.members(0).id());

@@ -16,7 +16,7 @@ constexpr std::size_t kMostUnsent = 128 << 20;  // For a client that asks on, an
 
 }  // namespace
 
-Call::Call(Core& core, http::Loop& loop, http::Rpc& rpc, const Method& method, Format format,
+Call::Call(Core& core, ToLoop& loop, http::Rpc& rpc, const Method& method, Format format,
            bool needs_leader)
     : core_(core),
       loop_(loop),
@@ -105,7 +105,7 @@ void Call::send(std::shared_ptr<const Message> message) {
   const bool is_last = method_.kind == Method::Kind::kUnary;
   const std::size_t counted = is_last ? 0 : message->ByteSizeLong();
   unsent_ += counted;
-  loop_.post([self = shared_from_this(), message = std::move(message), counted] {
+  loop_.add([self = shared_from_this(), message = std::move(message), counted] {
     self->write(*message, counted);
   });
   if (is_last) end();
@@ -119,7 +119,7 @@ void Call::finish(const Status& status) {
   if (is_over_) return;
   const bool lacks_leader =
       needs_leader_ && method_.kind != Method::Kind::kUnary && &status == &error::kTimedOut;
-  loop_.post([self = shared_from_this(), status = lacks_leader ? error::kNoLeader : status] {
+  loop_.add([self = shared_from_this(), status = lacks_leader ? error::kNoLeader : status] {
     self->close(status);
   });
   end();

@@ -3,11 +3,11 @@
 
 #include <atomic>
 #include <memory>
-#include <vector>
 
 #include "etcd/errors.h"
+#include "etcd/handoff.h"
 #include "etcd/mirror.h"
-#include "http/server.h"
+#include "http/rpc.h"
 
 namespace tidelock::etcd {
 
@@ -15,6 +15,7 @@ class Call;
 struct Core;
 using CallPointer = std::shared_ptr<Call>;
 using Message = google::protobuf::Message;
+using ToLoop = Handoff<std::function<void()>>;
 
 // A part of the front's memory for calls in progress, for as long as it lives.
 class Charge {
@@ -58,7 +59,7 @@ class Call final : public http::Rpc::Listener, public std::enable_shared_from_th
  public:
   enum class Format : bool { kProtobuf, kJson };
 
-  Call(Core& core, http::Loop& loop, http::Rpc& rpc, const Method& method, Format format,
+  Call(Core& core, ToLoop& loop, http::Rpc& rpc, const Method& method, Format format,
        bool needs_leader);
 
   // For the loop.
@@ -90,7 +91,7 @@ class Call final : public http::Rpc::Listener, public std::enable_shared_from_th
   void refuse(const Status& status);
 
   Core& core_;
-  http::Loop& loop_;
+  ToLoop& loop_;
   const Method& method_;
   const Format format_;
   const bool needs_leader_;

@@ -32,19 +32,20 @@ void Cluster::close() {
   reader_->close(0s);
 }
 
-void Cluster::write(Write write, client::ReplyHandler on_reply) {
+void Cluster::hand_over(Writes writes) {
   Writer& writer = *std::ranges::min_element(writers_, {}, &Writer::load);
-  ++writer.load;
-  auto back = [this, &writer, on_reply = std::move(on_reply)](const client::Reply& reply) mutable {
-    post([&writer, on_reply = std::move(on_reply), reply] {
-      --writer.load;
-      on_reply(reply);
-    });
-  };
-  writer.engine->post(
-      [this, &writer, write = std::move(write), back = std::move(back)](Instant now) mutable {
-        write(api::record_port(*writer.engine), space_, now, std::move(back));
+  writer.load += writes.size();
+  writer.engine->post([this, &writer, writes = std::move(writes)](Instant now) mutable {
+    const client::RecordPort port = api::record_port(*writer.engine);
+    for (auto& [write, handler] : writes) {
+      write(port, space_, now, [this, &writer, on_reply = std::move(handler)](auto& reply) mutable {
+        post([&writer, on_reply = std::move(on_reply), reply] {
+          --writer.load;
+          on_reply(reply);
+        });
       });
+    }
+  });
 }
 
 bool Cluster::is_writing() const {

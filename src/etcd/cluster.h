@@ -6,6 +6,7 @@
 #include "api/engine.h"
 #include "client/record_calls.h"
 #include "etcd/errors.h"
+#include "etcd/handoff.h"
 
 namespace tidelock::etcd {
 
@@ -26,9 +27,14 @@ class Cluster {
   }
   void close();  // From then on, a job runs in its caller's thread.
 
-  void write(Write write, client::ReplyHandler on_reply);  // The reply comes on the core.
+  // The reply comes on the core.
+  void write(Write write, client::ReplyHandler on_reply) {
+    writes_.add({std::move(write), std::move(on_reply)});
+  }
   [[nodiscard]] bool is_writing() const;
   [[nodiscard]] api::Engine& reader() { return *reader_; }
+  [[nodiscard]] client::Schedule& schedule() { return reader_->client().connection().schedule(); }
+  [[nodiscard]] std::uint64_t random() { return reader_->client().connection().random(); }
   [[nodiscard]] const Bytes& space() const { return space_; }
 
   // The error for a reply that its caller has no use for. etcd's texts have no room for the cause,
@@ -44,11 +50,16 @@ class Cluster {
     std::size_t load = 0;
   };
 
+  using Writes = std::vector<std::pair<Write, client::ReplyHandler>>;
+
+  void hand_over(Writes writes);
+
   Bytes space_;
   std::function<void(const std::string&)> warn_;
   Instant quiet_until_ = Instant::min();
   std::shared_ptr<api::Engine> reader_;
   std::vector<Writer> writers_;
+  Handoff<Writes::value_type> writes_{schedule(), std::bind_front(&Cluster::hand_over, this)};
 };
 
 }  // namespace tidelock::etcd

@@ -42,8 +42,7 @@ class Follower {
   Cluster& cluster_;
   Hooks hooks_;
   Mirror mirror_;
-  client::Timer timer_{cluster_.reader().client().connection().schedule(),
-                       [this](Instant) { step(); }};
+  client::Timer timer_{cluster_.schedule(), [this](Instant) { step(); }};
 
   leases::SpaceInfo space_;     // Its revision and its floor are the highest that we have heard of.
   std::vector<Then> barriers_;  // Those for the next request.

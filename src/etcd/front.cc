@@ -22,7 +22,7 @@ class Router final : public http::Handler {
   std::shared_ptr<http::Rpc::Listener> open_rpc(const http::RpcHead& head,
                                                 http::Rpc& rpc) override {
     if (const Method* method = find_method(head.path, Call::Format::kProtobuf)) {
-      return std::make_shared<Call>(core_, loop_, rpc, *method, Call::Format::kProtobuf,
+      return std::make_shared<Call>(core_, to_loop_, rpc, *method, Call::Format::kProtobuf,
                                     head.needs_leader);
     }
     rpc.finish(error::kNotCapable);
@@ -55,7 +55,7 @@ class Router final : public http::Handler {
                                   [this](const auto& closed) { open_.erase(closed); });
     open_.insert(rpc);
     rpc->start(
-        std::make_shared<Call>(core_, loop_, *rpc, *method, Call::Format::kJson, needs_leader));
+        std::make_shared<Call>(core_, to_loop_, *rpc, *method, Call::Format::kJson, needs_leader));
   }
 
   [[nodiscard]] http::Response refusal(http::Status status, std::string_view why) const override {
@@ -73,6 +73,11 @@ class Router final : public http::Handler {
 
   Core& core_;
   http::Loop& loop_;
+  ToLoop to_loop_{core_.cluster.schedule(), [this](auto jobs) {
+                    loop_.post([jobs = std::move(jobs)] {
+                      for (const auto& job : jobs) job();
+                    });
+                  }};
   std::shared_ptr<http::Party> callers_ = std::make_shared<http::Party>();
   absl::flat_hash_set<std::shared_ptr<JsonRpc>> open_;
 };

@@ -29,7 +29,7 @@ void with_anchors(Core& core, const CallPointer& call, leases::AnchorId id,
 
 void grant_lease(Core& core, const CallPointer& call, std::int64_t id, std::chrono::seconds ttl,
                  std::function<void(std::int64_t id, Revision)> on_granted) {
-  if (id == 0) id = number(Revision{core.cluster.reader().client().connection().random() >> 1 | 1});
+  if (id == 0) id = number(Revision{core.cluster.random() >> 1 | 1});
   core.cluster.write(
       [id, ttl](auto port, const Bytes& space, Instant now, auto on_reply) {
         client::grant_anchor(std::move(port), space, anchor_for(id), ttl, now, std::move(on_reply));

@@ -52,7 +52,7 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
     if (const leases::Problem problem = client::prepare_commit(plan, request)) {
       return fail(cluster_.refuse(error::kTooLarge, *problem));
     }
-    request.upload = {cluster_.reader().client().connection().random()};
+    request.upload = {cluster_.random()};
     past_ = mirror_.pin();
     cluster_.write(
         [request = std::move(request)](auto port, auto&, Instant now, auto on_reply) mutable {

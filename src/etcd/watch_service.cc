@@ -42,8 +42,7 @@ class WatchStream final : public Session {
   std::map<std::int64_t, std::shared_ptr<Watch>> watches_;
   std::int64_t next_id_ = 0;
   bool reports_progress_ = false;
-  client::Timer progress_{core_.cluster.reader().client().connection().schedule(),
-                          [this](Instant now) { report_progress(now); }};
+  client::Timer progress_{core_.cluster.schedule(), [this](Instant now) { report_progress(now); }};
 };
 
 class WatchStream::Watch final : public Watcher {

@@ -20,9 +20,15 @@ void Watchers::add(const Pointer& watcher) {
   const auto [stem, is_new] = by_stem_.try_emplace(stem_of(watcher->keys_));
   if (is_new) ++stems_by_length_[stem->first.size()];
   stem->second.insert(watcher);
-  if (watcher->next_ <= std::max(shown_, mirror_.compacted().previous())) {
-    fall_behind(watcher, watcher->next_);
+  Revision& next = watcher->next_;
+  if (!watcher->keys_.end && next >= mirror_.compacted()) {  // One key's own versions are quicker.
+    const leases::RecordKey* key = mirror_.index().find(watcher->keys_.from);
+    const Watcher::Changes versions = key != nullptr ? key->versions() : Watcher::Changes();
+    const auto first = std::ranges::lower_bound(versions, next, {}, &Version::revision);
+    if (first == versions.end()) return;
+    next = (*first)->revision;
   }
+  if (next <= shown_ || next < mirror_.compacted()) fall_behind(watcher, next);
 }
 
 void Watchers::remove(const Pointer& watcher) {

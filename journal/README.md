@@ -71,6 +71,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [snapshot-cost](snapshot-cost.md): why a snapshot stalled ten million renewed leases, and how its encoding left the execution thread.
 - [slow-spells](slow-spells.md): how a slow disk stalled a million requests a second, and why a large state is compressed.
 - [short-paths](short-paths.md): how acquires, releases and expiries came to take half the instructions.
+- [short-answers](short-answers.md): why a `get` of a name with many holders gives only the first few, and needs no new request.
 - [restore-on-all-cores](restore-on-all-cores.md): what a restart with ten million leases waits for, and why replicas take turns at snapshots.
 - [execution-cost](execution-cost.md): what a prefetch costs in a virtual machine, and what did and did not make a request cheaper.
 - [staged-replica](staged-replica.md): execution as a stage of its own, on a thread only when the loop falls behind.
@@ -157,6 +158,8 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [who-and-when](who-and-when.md): each holder's principal, host and date in eight bytes, and a trail that says who held a name.
 - [gangs](gangs.md): thousands of names that follow one lease, and wait without deadlock.
 - [what-lease-time-counts](what-lease-time-counts.md): the rule for lease time, three that lost, and where P7 and P8 conflict.
+- [some-of-a-pool](some-of-a-pool.md): any k of 64 names in one step, and why the pool is not in the machine.
+- [why-a-lease-ended](why-a-lease-ended.md): the last renewal without storing it, and how a library tells a pause from a cut.
 - [anchors](anchors.md): etcd's leases as rows of the record store, the pace of their expiry, and why they wait out doubt.
 - [records](records.md): permanent values beside the leases: one guarded commit, pages in slices, and what a loss makes of them.
 - [causes-decide](causes-decide.md): how gangs join their lines at once, take turns, and date the changes that they put off.

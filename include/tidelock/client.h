@@ -78,8 +78,10 @@ class Client {
   // line until the first has let go, behind any earlier such call. Use two Clients to count as two.
   Pending<Lease> acquire(std::string name, LeaseOptions options = {});
   // Up to 16 names, all or none, without waiting. The leases are independent, and in that order.
-  Pending<std::vector<Lease>> acquire_all(std::vector<std::string> names,
-                                          LeaseOptions options = {});
+  // With a `count` of up to 16, it takes the first so many that are free among up to 64 names, or
+  // none. Lease::name() says which.
+  Pending<std::vector<Lease>> acquire_all(std::vector<std::string> names, LeaseOptions options = {},
+                                          std::optional<std::size_t> count = {});
   // Takes over a transferred lease, with a new token and the limit that it had.
   Pending<Lease> redeem(Handle ticket, LeaseOptions options = {});
   // Takes over a lease from an earlier process, with no rival getting in between. The saved handle
@@ -94,8 +96,8 @@ class Client {
                          std::optional<Token> victim = {});
 
   // Each read reflects every call that had ended before it began.
-  // get() gives the holders whose tokens are above `after`, as many as fit. To see all those of a
-  // shared name, pass the last token of each answer until an answer has none.
+  // get() gives the holders whose tokens are above `after`, or the first few if not all fit. To see
+  // all those of a shared name, pass the last token of each answer until an answer has none.
   Pending<NameInfo> get(std::string name, Token after = 0);
   // Gives only waiters: those whose places are above `after`. Page on as for get().
   Pending<NameInfo> waiters(std::string name, Token after = 0);

@@ -35,6 +35,8 @@ tidelock_lease* tidelock_take_lease(tidelock_call* call, size_t index) {
 
 uint64_t tidelock_lease_token(const tidelock_lease* lease) { return lease->lease.token(); }
 
+const char* tidelock_lease_name(const tidelock_lease* lease) { return lease->lease.name().c_str(); }
+
 int64_t tidelock_lease_ttl_ms(const tidelock_lease* lease) {
   return lease->lease.state().ttl.count();
 }
@@ -52,6 +54,11 @@ bool tidelock_lease_safe(const tidelock_lease* lease) { return lease->lease.safe
 
 tidelock_standing tidelock_lease_standing(const tidelock_lease* lease) {
   return static_cast<tidelock_standing>(lease->lease.standing());
+}
+
+tidelock_trouble tidelock_lease_trouble(const tidelock_lease* lease) {
+  static_assert(static_cast<int>(Trouble::kTakenOver) == TIDELOCK_TROUBLE_TAKEN_OVER);
+  return static_cast<tidelock_trouble>(lease->lease.trouble());
 }
 
 int64_t tidelock_lease_held_since(const tidelock_lease* lease) {

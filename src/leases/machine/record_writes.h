@@ -31,6 +31,6 @@ Result write_records(State& state, const Operation& operation, const Condition* 
                                         const Write& write);
 
 void tidy_records(State& state, std::size_t steps);  // With each batch.
-void inherit_records(State& successor, const State& lost);
+void inherit_records(State& successor, const State& lost, std::uint64_t slot);
 
 }  // namespace tidelock::leases

@@ -2,7 +2,7 @@ CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level
 
 .PHONY: all install-library wheel up deb compare mutants audit audit-programs promises lint format clean
 .PHONY: check test test-all test-long test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients
-.PHONY: test-faults test-upgrade test-deb test-installs test-kubernetes
+.PHONY: test-etcd test-faults test-upgrade test-deb test-installs test-kubernetes
 
 all:
 	@tools/install build
@@ -45,9 +45,9 @@ test:
 
 test-all:
 	@echo "make test-all: make test, and the dashboards, sanitizers, audit, fuzzers, models and lint."
-	@echo "It installs what make test does, and Chromium, Prometheus, Clang and Spin. It takes over"
-	@echo "an hour on four cores, or 20 to 30 minutes on 32, and 11 GB of disk."
-	@tools/install build test clients dashboards audit faults fuzz spec lint
+	@echo "It installs what make test does, and Chromium, Prometheus, Patroni, Clang and Spin. It takes"
+	@echo "over an hour on four cores, or 20 to 30 minutes on 32, and 11 GB of disk."
+	@tools/install build test clients dashboards audit etcd faults fuzz spec lint
 	@tests/run all
 
 # Not part of `make test-all`: more seeds, and the long sweeps and real servers again under the sanitizers.
@@ -67,7 +67,7 @@ test-threads:
 	@tools/install build test
 	@tests/run threads
 
-test-fuzz test-spec test-audit test-clients test-faults: test-%:
+test-fuzz test-spec test-audit test-clients test-etcd test-faults: test-%:
 	@tools/install build test $*
 	@tests/run $*
 

@@ -82,7 +82,7 @@ class Json(Running):
                 self.says(*line.split())
         for line in ("acquire k --hold", "campaign l", "observe c", "watch --initial", "audit trail",
                      "watch-records s --initial",
-                     f"monitor --listen {host}:0", f"gateway --listen {host}:0"):
+                     f"monitor --listen {host}:0", f"gateway --listen {host}:0", f"etcd --space s --listen {host}:0"):
             with self.subTest(line):
                 self.streams(*line.split())
         self.says("audit", "trail", "--name", "c")

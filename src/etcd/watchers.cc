@@ -20,14 +20,7 @@ void Watchers::add(const Pointer& watcher) {
   const auto [stem, is_new] = by_stem_.try_emplace(stem_of(watcher->keys_));
   if (is_new) ++stems_by_length_[stem->first.size()];
   stem->second.insert(watcher);
-  Revision& next = watcher->next_;
-  if (!watcher->keys_.end && next >= mirror_.compacted()) {  // One key's own versions are quicker.
-    const leases::RecordKey* key = mirror_.index().find(watcher->keys_.from);
-    const Watcher::Changes versions = key != nullptr ? key->versions() : Watcher::Changes();
-    const auto first = std::ranges::lower_bound(versions, next, {}, &Version::revision);
-    if (first == versions.end()) return;
-    next = (*first)->revision;
-  }
+  const Revision next = watcher->next_;
   if (next <= shown_ || next < mirror_.compacted()) fall_behind(watcher, next);
 }
 
@@ -62,24 +55,26 @@ void Watchers::show_news() {
   deliver();
 }
 
-// One pass over a stretch of the history serves every watcher whose place is in it.
 bool Watchers::help_laggards() {
-  const auto can_go_on = [](const Pointer& each) { return each->has_room(); };
+  const auto can_go_on = [](const Pointer& each) {
+    return each->state_ == Watcher::State::kBehind && each->has_room();
+  };
   for (const Pointer& watcher : behind_) {
-    if (watcher->state_ == Watcher::State::kRemoved || watcher->next_ >= mirror_.compacted())
-      continue;
-    remove(watcher);
-    watcher->on_compacted();
+    if (watcher->state_ == Watcher::State::kBehind && watcher->next_ < mirror_.compacted()) {
+      remove(watcher);
+      watcher->on_compacted();
+    }
+    if (!watcher->keys_.end && can_go_on(watcher)) gather_versions(watcher);
   }
-  std::erase_if(behind_, [](auto& each) { return each->state_ == Watcher::State::kRemoved; });
-  const auto first = std::ranges::find_if(behind_, can_go_on);
-  if (first == behind_.end()) return false;
-  const Revision from = (*first)->next_;
-  behind_.splice(behind_.end(), behind_, first);
-
-  const Revision next = gather(Watcher::State::kBehind, from, kOldChangesAtOnce);
-  for (const Pointer& watcher : behind_) {
-    if (watcher->next_ >= from) watcher->next_ = std::max(watcher->next_, next);
+  const auto first = std::ranges::find_if(
+      behind_, [&](const Pointer& each) { return can_go_on(each) && each->next_ <= shown_; });
+  if (first != behind_.end()) {  // One pass serves every watcher whose place it reaches.
+    const Revision from = (*first)->next_;
+    behind_.splice(behind_.end(), behind_, first);
+    const Revision next = gather(Watcher::State::kBehind, from, kOldChangesAtOnce);
+    for (const Pointer& watcher : behind_) {
+      if (watcher->next_ >= from) watcher->next_ = std::max(watcher->next_, next);
+    }
   }
   deliver();
   std::erase_if(behind_, [&](const Pointer& each) {
@@ -89,6 +84,16 @@ bool Watchers::help_laggards() {
     return each->state_ != Watcher::State::kBehind;
   });
   return std::ranges::any_of(behind_, can_go_on);
+}
+
+// A watcher of one key needs no pass over the history.
+void Watchers::gather_versions(const Pointer& watcher) {
+  const Revision from = std::exchange(watcher->next_, std::max(watcher->next_, shown_.next()));
+  const leases::RecordKey* key = mirror_.index().find(watcher->keys_.from);
+  if (key == nullptr) return;
+  const Watcher::Changes all = key->versions();
+  watcher->news_.assign(std::ranges::lower_bound(all, from, {}, &Version::revision), all.end());
+  if (!watcher->news_.empty()) with_news_.push_back(watcher);
 }
 
 // Returns the first revision that it has not looked at.

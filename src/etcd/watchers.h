@@ -52,12 +52,13 @@ class Watchers {
   void remove(const Pointer& watcher);
   // Brings the current watchers to the mirror's revision.
   void show_news();
-  // Does a share of the work for those that are behind. True if it could do more at once.
+  // After that, it does a share of the work for those that are behind. True if it could do more.
   [[nodiscard]] bool help_laggards();
 
  private:
   void fall_behind(const Pointer& watcher, Revision next);
   [[nodiscard]] Revision gather(Watcher::State state, Revision from, std::size_t most);
+  void gather_versions(const Pointer& watcher);
   void deliver();
 
   const Mirror& mirror_;

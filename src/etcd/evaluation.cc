@@ -159,8 +159,10 @@ void Evaluation::range(const RangeRequest& request, pb::RangeResponse* response)
 
 // No other write of the transaction has this key.
 void Evaluation::put(const pb::PutRequest& request, pb::PutResponse* response) {
-  const Version* old = mirror_.find(request.key(), terms_.at);
-  if (request.ignore_value() || request.ignore_lease()) {
+  const bool keeps_some = request.ignore_value() || request.ignore_lease();
+  const bool needs_old = keeps_some || response != nullptr;
+  const Version* old = needs_old ? mirror_.find(request.key(), terms_.at) : nullptr;
+  if (keeps_some) {
     if (old == nullptr) return void(error = &error::kKeyNotFound);
     plan.guards.push_back({{request.key()}, 1, terms_.at});
   }

@@ -25,7 +25,7 @@ class Evaluation {
 
   const Status* error = nullptr;  // Then the rest means nothing.
   leases::Commit plan;            // It has the same effect at any revision where its guards hold.
-  std::vector<Row> changes;       // In the order in which that commit makes them.
+  std::vector<Row> changes;       // In that commit's order. A plan leaves their history out.
 
  private:
   void run(const pb::TxnRequest& txn, pb::TxnResponse* response);

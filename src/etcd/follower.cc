@@ -56,6 +56,7 @@ void Follower::catch_up() {
     } else if (!pages_.empty() && pages_.begin()->first <= mirror_.revision()) {
       const client::RecordList page = std::move(pages_.extract(pages_.begin()).mapped());
       std::vector<Row> changes;
+      changes.reserve(page.records.size());
       for (const leases::Record& record : page.records) changes.push_back(row_of(record));
       mirror_.advance(changes, page.at);
     } else {

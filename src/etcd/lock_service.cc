@@ -59,8 +59,8 @@ class Alert final : public Watcher {
   std::function<void(Changes)> ring_;
 };
 
-// A Lock or a Campaign. It always puts its key, even if the lease has one in line, and withdraws
-// only that put. So a cancelled call's withdrawal, however late, cannot take the lock from a retry.
+// A Lock or a Campaign. Calls with one lease share a key, and each puts it. A cancelled call's
+// withdrawal may come at any time, so it is guarded to fail if another call can have the lock.
 class Contender final : public Session, public std::enable_shared_from_this<Contender> {
  public:
   enum class For : bool { kLock, kElection };
@@ -76,14 +76,28 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
 
   void on_over() override {
     if (alert_) core_.watchers.remove(std::exchange(alert_, nullptr));
-    if (!withdraws_) return;
-    pb::TxnRequest txn;
-    add_compare(txn, key_, pb::Compare::MOD).set_mod_revision(number(joined_));
-    add_delete(txn, key_);
-    core_.transact(std::move(txn), [](auto&&...) {});
+    if (!has_won_) withdraw();
   }
 
  private:
+  // No other call has put the key since, and either none had before, or it is not first in line.
+  void withdraw() {
+    const Version* own = core_.mirror().find(key_, core_.mirror().revision());
+    if (own == nullptr || own->revision != joined_) return;
+    pb::TxnRequest txn;
+    add_compare(txn, key_, pb::Compare::MOD).set_mod_revision(number(joined_));
+    if (created_ != joined_) {
+      const Version* ahead = predecessor();
+      if (ahead == nullptr) return;
+      add_compare(txn, Bytes(ahead->key->text()), pb::Compare::CREATE)
+          .set_create_revision(number(ahead->created));
+    }
+    add_delete(txn, key_);
+    core_.transact(std::move(txn), [self = shared_from_this()](auto failure, const auto& response) {
+      if (failure == nullptr && !response.succeeded()) self->withdraw();
+    });
+  }
+
   void join(std::int64_t lease) {
     request_.set_lease(lease);
     key_ = fmt::format("{}/{:x}", request_.name(), lease);
@@ -96,8 +110,6 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     if (failure != nullptr) return call_->finish(*failure);
     joined_ = revision_of(response.header().revision());
     created_ = core_.mirror().find(key_, joined_)->created;
-    // A lease that held the lock before this call keeps it.
-    withdraws_ = created_ == joined_ || predecessor() != nullptr;
     call_->keep(shared_from_this());
     if (!call_->is_over()) look();
   }
@@ -122,7 +134,7 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
                                        [self = shared_from_this()](auto) { self->look(); });
       return core_.watchers.add(alert_);
     }
-    withdraws_ = false;
+    has_won_ = true;
     if (purpose_ == For::kLock) {
       pb::LockResponse response;
       response.set_key(key_);
@@ -144,7 +156,7 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
   Bytes key_;
   Revision joined_;
   Revision created_;
-  bool withdraws_ = false;
+  bool has_won_ = false;
   Watchers::Pointer alert_;
 };
 

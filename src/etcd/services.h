@@ -37,7 +37,7 @@ void serve_leader(Core& core, const CallPointer& call, pb::LeaderRequest& reques
 void serve_observe(Core& core, const CallPointer& call, pb::LeaderRequest& request);
 
 // Runs `txn`, and answers with what `pick` makes of its response.
-void answer_with(Core& core, const CallPointer& call, pb::TxnRequest txn, auto pick) {
+void answer_with(Core& core, const CallPointer& call, pb::TxnRequest&& txn, auto pick) {
   core.transact(std::move(txn), [call, pick](const Status* failure, pb::TxnResponse& response) {
     if (failure != nullptr) return call->finish(*failure);
     const Revision revision = revision_of(response.header().revision());

@@ -35,8 +35,10 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
   // make up for a stale one, and only a commit has those.
   void plan(bool is_fresh) {
     if (only_reads(txn_)) return answer_now();
-    const Evaluation evaluation(mirror_, present(), txn_, nullptr);
-    if (evaluation.error == nullptr && !evaluation.changes.empty()) return commit(evaluation.plan);
+    Evaluation evaluation(mirror_, present(), txn_, nullptr);
+    if (evaluation.error == nullptr && !evaluation.changes.empty()) {
+      return commit(std::move(evaluation.plan));
+    }
     is_fresh ? answer_now() : follower_.barrier(plan_afresh());
   }
 
@@ -47,18 +49,18 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
     on_end_(evaluation.error, response);
   }
 
-  void commit(const leases::Commit& plan) {
-    client::CommitRequest request{cluster_.space()};
-    if (const leases::Problem problem = client::prepare_commit(plan, request)) {
-      return fail(cluster_.refuse(error::kTooLarge, *problem));
-    }
-    request.upload = {cluster_.random()};
+  void commit(leases::Commit plan) {
     past_ = mirror_.pin();
-    cluster_.write(
-        [request = std::move(request)](auto port, auto&, Instant now, auto on_reply) mutable {
-          client::commit(std::move(port), std::move(request), now, std::move(on_reply));
-        },
-        std::bind_front(&Transaction::on_reply, shared_from_this()));
+    auto send = [plan = std::move(plan), upload = cluster_.random()](
+                    auto port, const Bytes& space, Instant now, client::ReplyHandler on_reply) {
+      client::CommitRequest request{.space = space, .upload = {upload}};
+      if (const leases::Problem problem = client::prepare_commit(plan, request)) {
+        return on_reply(
+            {client::Outcome::kDone, leases::Failed{leases::Failed::Reason::kInvalid, *problem}});
+      }
+      client::commit(std::move(port), std::move(request), now, std::move(on_reply));
+    };
+    cluster_.write(std::move(send), std::bind_front(&Transaction::on_reply, shared_from_this()));
   }
 
   void on_reply(const client::Reply& reply) {

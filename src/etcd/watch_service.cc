@@ -14,12 +14,12 @@ constexpr std::size_t kFragmentBytes = 1 << 20;
 // etcd's is ten minutes. A client resumes from its last news, and a busy space's history is short.
 constexpr Duration kProgressInterval = 5s;
 
-// One stream, and its watches. Each request waits for a barrier, so they keep their order.
+// One stream, and its watches.
 class WatchStream final : public Session {
  public:
   WatchStream(Core& core, Call& call) : core_(core), call_(call) {}
 
-  void serve(const std::shared_ptr<const pb::WatchRequest>& request);
+  void take(const std::shared_ptr<const pb::WatchRequest>& request);
   void on_over() override;
 
  private:
@@ -33,6 +33,7 @@ class WatchStream final : public Session {
   }
   void send(pb::WatchResponse response) { call_.answer(std::move(response), revision()); }
 
+  void serve(const std::shared_ptr<const pb::WatchRequest>& request);
   void create(const std::shared_ptr<const Create>& request);
   void cancel(std::int64_t id, Revision compacted = {});
   void report_progress(Instant now);
@@ -41,6 +42,7 @@ class WatchStream final : public Session {
   Call& call_;  // It keeps this.
   std::map<std::int64_t, std::shared_ptr<Watch>> watches_;
   std::int64_t next_id_ = 0;
+  std::size_t waiting_ = 0;  // Requests, for barriers.
   bool reports_progress_ = false;
   client::Timer progress_{core_.cluster.schedule(), [this](Instant now) { report_progress(now); }};
 };
@@ -97,6 +99,19 @@ class WatchStream::Watch final : public Watcher {
   bool is_unfinished_ = false;  // Its last message was a fragment.
 };
 
+// Only a request about "now" needs a barrier, and those behind it, to keep their order. Go's client
+// creates one watch at a time, so a barrier for each would bound its lock handovers.
+void WatchStream::take(const std::shared_ptr<const pb::WatchRequest>& request) {
+  const bool is_about_now =
+      !request->has_cancel_request() && request->create_request().start_revision() == 0;
+  if (!is_about_now && waiting_ == 0 && revision() != Revision{}) return serve(request);
+  ++waiting_;
+  core_.when_fresh(call_.shared_from_this(), [this, request] {
+    --waiting_;
+    serve(request);
+  });
+}
+
 void WatchStream::serve(const std::shared_ptr<const pb::WatchRequest>& request) {
   if (request->has_create_request()) return create({request, &request->create_request()});
   if (request->has_cancel_request()) return cancel(request->cancel_request().watch_id());
@@ -135,6 +150,7 @@ void WatchStream::create(const std::shared_ptr<const Create>& request) {
       request->start_revision() > 0 ? revision_of(request->start_revision()) : revision().next();
   core_.watchers.add(watches_[id] =
                          std::make_shared<Watch>(*this, id, request, std::move(keys), start));
+  core_.follower.wake();  // It may be behind.
   if (request->progress_notify() && !std::exchange(reports_progress_, true)) {
     progress_.set(Cluster::now() + kProgressInterval);
   }
@@ -163,11 +179,9 @@ void WatchStream::report_progress(Instant now) {
 // The watches outlive the end of the requests.
 void serve_watch(Core& core, const CallPointer& call, std::shared_ptr<Message> request) {
   if (!call->session()) call->keep(std::make_shared<WatchStream>(core, *call));
-  if (!request) return;
-  core.when_fresh(call, [call, request = std::move(request)] {
-    static_cast<WatchStream&>(*call->session())
-        .serve(std::static_pointer_cast<const pb::WatchRequest>(request));
-  });
+  if (!request || call->is_over()) return;
+  static_cast<WatchStream&>(*call->session())
+      .take(std::static_pointer_cast<const pb::WatchRequest>(std::move(request)));
 }
 
 }  // namespace tidelock::etcd

@@ -238,6 +238,48 @@ func TestTheLockServiceSharesALineWithGosMutex(t *testing.T) {
 	expectError(t, concurrency.ErrSessionExpired)(nil, <-expired)
 }
 
+// A first try that was delayed joins after its retry, and its front hears late that it was cancelled.
+func TestTheLockServiceWithdrawsNoKeyThatAnotherCallHolds(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	slow := c.startFront()
+	client, delayed := connect(t, c.Etcd), connect(t, slow.url)
+	request := &lpb.LockRequest{Name: []byte("job"), Lease: int64(must(client.Grant(ctx, 600)).ID)}
+	key, service := fmt.Sprintf("job/%x", request.Lease), lpb.NewLockClient(client.ActiveConnection())
+	version := func() (version int64) {
+		for _, kv := range must(delayed.Get(ctx, key)).Kvs {
+			version = kv.Version
+		}
+		return version
+	}
+	for range 5 {
+		ahead := must(service.Lock(ctx, &lpb.LockRequest{Name: request.Name}))
+		var retry sync.WaitGroup
+		retry.Go(func() { must(service.Lock(ctx, request)) })
+		eventually(t, "the retry joined", func() bool { return version() == 1 })
+		brief, cancel := context.WithCancel(ctx)
+		go lpb.NewLockClient(delayed.ActiveConnection()).Lock(brief, request)
+		eventually(t, "the first try joined", func() bool { return version() == 2 })
+		signal(slow.Process.Pid, syscall.SIGSTOP)
+		cancel()
+		must(service.Unlock(ctx, &lpb.UnlockRequest{Key: ahead.Key}))
+		retry.Wait()
+		signal(slow.Process.Pid, syscall.SIGCONT)
+		time.Sleep(200 * time.Millisecond)
+		expect(t, "the version of the holder's key", version(), 2)
+		must(client.Delete(ctx, key))
+	}
+
+	// Calls that share a key still leave the line once all are cancelled.
+	must(service.Lock(ctx, &lpb.LockRequest{Name: request.Name}))
+	brief, cancel := context.WithCancel(ctx)
+	for i := range int64(2) {
+		go service.Lock(brief, request)
+		eventually(t, "a call joined", func() bool { return version() == i+1 })
+	}
+	cancel()
+	eventually(t, "they left", func() bool { return version() == 0 })
+}
+
 func TestTheElectionServiceObservesGosElection(t *testing.T) {
 	c, ctx := startCluster(t), patient(t)
 	client, other := connect(t, c.Etcd), connect(t, c.startFront().url)

@@ -331,6 +331,7 @@ func TestSeededRequestsGetEtcdsAnswersAndEvents(t *testing.T) {
 		}
 		errors[g.call(compact, &pb.CompactionRequest{Revision: max(2, g.revision())}, g.oneIn(2))["message"]] = true
 		stream := streams[round%len(streams)]
+		stream.send() // A watch may still be served until its front has heard of the compaction.
 		events += stream.send(g.watchRequests()...)
 		stream.send(cancellation(99))
 	}

@@ -48,3 +48,14 @@ def test_a_paused_holder_is_told_so(request: pytest.FixtureRequest) -> None:
         with Client(patient()) as rival, rival.acquire(name, wait=60):
             holder.send_signal(signal.SIGCONT)
         assert holder.communicate()[0].decode().strip() == str(Trouble.PAUSED)
+
+
+def test_a_holder_whose_key_was_revoked_is_denied(tmp_path: Path) -> None:
+    config, program = patient(), os.environ["TIDELOCK_PROGRAM"]
+    config.key_file = key = tmp_path / "key"
+    name = f"fired-{os.getpid()}"
+    subprocess.run([program, "add-principal", name, key, "--hold", name], check=True)
+    with Client(config) as client:
+        lease = client.acquire(name, ttl=6)
+        subprocess.run([program, "revoke-principal", name], check=True)
+        assert lease.wait_for_doubt(60) and lease.trouble is Trouble.DENIED

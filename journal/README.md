@@ -141,6 +141,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [renewals-by-deadline](renewals-by-deadline.md): why a holder of 100,000 leases lost them.
 - [source-ports](source-ports.md): leaving a dead backend of a UDP load balancer.
 - [gateway](gateway.md): the HTTP gateway's server, keys and pool of clients, with first figures against etcd.
+- [etcd-front](etcd-front.md): etcd's API on a mirror, a late withdrawal that made two holders, and a missed target.
 - [idempotency-keys](idempotency-keys.md): a retry through any gateway gets the first result, with no handle in the log.
 - [records-in-each-interface](records-in-each-interface.md): idempotency keys on staged commits, whole commits in a stream, and what each interface costs.
 - [holders-against-waiters](holders-against-waiters.md): the cases in which P7 or P8 is still broken, and why.

@@ -1,0 +1,73 @@
+# A front for etcd's clients
+
+**The problem.** In a trial as a new user, Tidelock could run beside etcd but not replace it: Patroni, `etcdctl` and every stock library speak only etcd's API.
+The target was three times etcd's puts and lock handovers a second, at a lower p99, with small and 4 KiB values. [The rules](../docs/internals/etcd.md) are short. This file has the choices.
+
+## Where etcd's logic lives
+
+| option | verdict |
+|---|---|
+| In the state machine | Nested compares, sorting and filters would be a second interpreter, frozen by cluster versions, and would run on the leader. |
+| A mirror of live records only | It has no past. A watcher that moves to another front would be told "compacted", and its wait for a lock would fail. |
+| **A mirror with the history, and one guarded commit** | Chosen. It reuses the machine's own `SpaceIndex`, so the index is written once. |
+
+These were reasoned, not measured. So was the choice of nghttp2 and protobuf over gRPC C++, which brings its own threads and speaks no HTTP/1.1.
+Protobuf is linked statically, since each command starts the same program. With it and nghttp2, `tidelock --version` has 453 page faults in place of 394.
+
+## Things that the design had missed
+
+- **No stream of versions exists.** The front reads pages of changes instead, which hold 32 KiB or 256 rows and take two round trips. So it puts its own commits into the mirror without reading them,
+  and fetches the others' pages side by side. A load that begins at the floor of a full, busy space is always overtaken, so each try takes half as much history.
+- **A watch includes its start revision, and the machine forgets the deletions at its floor.** Serving such a watch would lose events. Refusing it at the floor itself would make clients loop, since they resume at the compaction revision.
+  So etcd's compaction revision is the floor plus one. That broke Go's `Observe` in a new space, where floor and revision were equal, so a new space now draws two tokens.
+- **Compacting at the newest revision passes every other front,** which is up to 10 ms behind, and cancels its watches. So a front waits 100 ms before it compacts.
+- **nghttp2 allows 33 cancelled streams a second,** and each wait for a lock can cancel one.
+- **`etcdctl endpoint status` divides by the database's size,** and crashed on an empty space.
+
+## Withdrawing from a lock
+
+A cancelled `Lock` must delete its key, but a retry with the same lease shares that key, perhaps through another front.
+
+1. Deleting it whenever the call is cancelled lets a late delete take the lock from the retry.
+2. Our first rule had each call put the key, and delete it only if nobody had put it since. A model that reviewed the code found two holders in that: the first try may be the *later* put.
+3. Never withdrawing a shared key is safe, but two cancelled calls then block the line for as long as the lease lives.
+4. **Chosen:** rule 2, and a call that did not create the key also guards on the contender before it. While that one is there, no call can have won.
+
+## Threads
+
+One core thread owns all state, and is the thread of the client that reads, so a barrier crosses no thread. Event loops do TLS, HTTP/2 and protobuf. Eight more clients write, since a client has one batch out at a time.
+A mutex around the mirror would have saved two hops for a write. It was not tried.
+
+The core's CPU, on a machine that was overloaded by other work, so only the ratios count:
+
+| | a put | a lock's handover |
+|---|---|---|
+| first version | 18.5 µs | 306 µs |
+| writes and answers cross threads in batches of up to 32 | 14.4 | 199 |
+| a late watcher of one key reads that key's versions, and not the history. The load was lower too. | 11.8 | 110 |
+| instead, glibc's `mxfast=0`; not kept | 13.0 | |
+| instead, glibc's `tcache_count=1000`; not kept, since only the environment sets it | 10.2 | |
+
+## Beside etcd 3.7.5
+
+Three rounds of `bench/peers/fronts.py --seconds 4` on 32 quiet virtual cores, at f9742b07. The host took 3%, 5% and 0% of the CPU. Each cell has calls a second.
+
+| work | etcd, at its leader | etcd, spread | one front | three fronts |
+|---|---|---|---|---|
+| `put` | 22,300, 21,300, 27,100 | 45,900, 35,700, 41,300 | 82,800, 68,000, 94,000 | 69,800, 58,200, 73,400 |
+| `put-4k` | 13,100, 16,900, 16,700 | 19,900, 14,400, 19,100 | 22,100, 11,300, 24,700 | 8,300, 10,400, 9,700 |
+| `get` | 26,200, 30,000, 40,100 | 92,900, 90,800, 98,300 | 75,200, 91,700, 93,600 | 166,000, 187,000, 183,000 |
+| `locks` | 4,680, 4,530, 6,250 | 4,580, 5,090, 7,620 | 3,820, 5,840, 6,110 | 4,320, 4,630, 4,440 |
+| `one-lock` | 79, 79, 79 | | 314, 337, 310 | |
+| `one-put` | 682, 622, 680 | | 845, 864, 888 | |
+
+**The target was missed,** except on one lock. Three guesses were wrong:
+
+- *That etcd is fastest with its clients at the leader.* Spread over its members it made 1.5 to 2 times as many puts. Against the leader alone we would have claimed over three times.
+- *That the core would need 7 µs for a put.* It took 10.6 µs, and was 97% busy. The writers took 11 µs in all, the loops 15, the replicas 36, and the client 72. On the loaded machine a quarter of the core's samples were in `malloc` and `free`, whose blocks cross threads.
+- *That locks would follow puts.* They stayed near 6,000 a second with 256 callers or 1,024, while no thread was full. Go's client creates one watch at a time on a connection, and each creation waited for a barrier. A watch with a start revision now needs none.
+
+At 4 KiB a put is five logged writes in two rounds. It cost the replicas 300 µs and the sequencer 130, and rose to 36,300 a second with 2,048 callers.
+Three fronts write less than one, since each answers only once it has fetched the others' rows, in slices of 1 KiB. Their cores were under half busy.
+
+**What is left.** An arena for each call's messages. A commit whose parts and end leave together. A stream of changes that a frontend pushes, which would also end the polling.

@@ -1,5 +1,6 @@
 #include "etcd/front.h"
 
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <boost/url/parse.hpp>
 
@@ -96,11 +97,16 @@ void check_choices(const http::Listen& listen, const Front::Options& options) {
     throw Error("clients cannot connect to {}; name this front's URL with --advertise",
                 listen.address.text());
   }
-  for (const std::string& text : options.advertised) {
+}
+
+std::vector<std::string> urls_in(const std::string& list) {
+  std::vector<std::string> urls = absl::StrSplit(list, ',');
+  for (const std::string& text : urls) {
     const auto url = boost::urls::parse_absolute_uri(text);
     if (url && (url->scheme() == "http" || url->scheme() == "https") && url->has_port()) continue;
     throw Error("cannot advertise \"{}\"; write it like https://HOST:PORT", text);
   }
+  return urls;
 }
 
 }  // namespace
@@ -114,8 +120,8 @@ Front::Front(const api::Setup& setup, const http::Listen& listen, const Options&
                              .max_body_bytes = kMostRequestBytes,
                              .speaks_grpc = true,
                              .too_large = error::kTooLarge});
-  core_ = std::make_unique<Core>(
-      setup, options.space, options.advertised.empty() ? std::vector{url()} : options.advertised);
+  core_ = std::make_unique<Core>(setup, options.space,
+                                 urls_in(options.advertised.empty() ? url() : options.advertised));
   server_->start([&](http::Loop& loop) { return std::make_unique<Router>(*core_, loop); });
 }
 

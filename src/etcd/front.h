@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "api/setup.h"
 #include "http/server.h"
@@ -19,7 +18,8 @@ class Front {
  public:
   struct Options {
     std::string space = "etcd";
-    std::vector<std::string> advertised;  // The fronts' URLs, ours first. By default, only ours.
+    std::string
+        advertised;  // The fronts' URLs, with commas, and ours first. By default, only ours.
     std::size_t threads = 2;
     std::size_t max_connections = 20'000;  // Fewer if the process may not open so many files.
   };

@@ -51,8 +51,8 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
 
   void commit(leases::Commit plan) {
     past_ = mirror_.pin();
-    auto send = [plan = std::move(plan), upload = cluster_.random()](
-                    auto port, const Bytes& space, Instant now, client::ReplyHandler on_reply) {
+    auto send = [plan = std::move(plan), upload = cluster_.random()](auto port, const Bytes& space,
+                                                                     Instant now, auto on_reply) {
       client::CommitRequest request{.space = space, .upload = {upload}};
       if (const leases::Problem problem = client::prepare_commit(plan, request)) {
         return on_reply(

@@ -26,8 +26,7 @@ struct ServeEtcd {
         ->needs("--certificate");
     app.add_option("--advertise", chosen.advertised,
                    "The URLs of all fronts, for the list of members, with this front's first")
-        ->type_name("URL,...")
-        ->delimiter(',');
+        ->type_name("URL,...");
     app.add_option("--threads", chosen.threads,
                    "Event loops; by default one for every two cores, up to 4")
         ->check(CLI::Range(1, 256));

@@ -62,7 +62,7 @@ class Json(Running):
         for line in f"""
             acquire d; acquire a; acquire-all e f; acquire-all a g; run h -- true; run a --wait 0s -- true
             renew {handle}; set-value {handle} --value v; acquire-gang {handle} m/1 m/2; gang a; gang none
-            get a; get none; get a --waiters; list; list none; validate a 1; validate a {handle.split("-")[0]}
+            why a; why none; get a; get none; get a --waiters; list; list none; validate a 1; validate a {handle.split("-")[0]}
             transfer {other}; redeem {other}; hand-off {third}; adopt {third}; release {handle}; renew {handle}
             cordon i; acquire i; uncordon i; revoke d; revoke none; preempt j; resign none
             add-space s; add-space s; set-space s --rate 9; put-record s k v; put-record s k v --if-revision 0; spaces

@@ -115,19 +115,25 @@ void Follower::load() {
                        });
 }
 
-// One page shows how many revisions a page holds, so those after it are fetched side by side.
+// Side by side, in stretches that a page is likely to hold.
 void Follower::fetch(Revision after, Revision through) {
+  while (after < through) {
+    const bool is_last = fetching_ + 1 >= kMostFetches || lead(through, after) <= page_width_;
+    const Revision to = is_last ? through : after + page_width_;
+    fetch_page(std::exchange(after, to), to);
+  }
+}
+
+void Follower::fetch_page(Revision after, Revision through) {
   ++fetching_;
   const auto on_page = [=, this](client::RecordList page, const client::Reply* failure) {
     if (has_failed(failure)) return;
     if (!page.records.empty()) fetched_at_ = Cluster::now();
-    Revision from = page.at;
-    const std::uint64_t width = lead(from, after) * 3 / 4 + 1;
+    const Revision reached = page.at;
+    page_width_ = reached < through ? lead(reached, after) * 3 / 4 + 1
+                                    : std::min(page_width_ + page_width_ / 64 + 1, kWidestPage);
     pages_.emplace(after, std::move(page));
-    while (from < through) {
-      const Revision to = fetching_ + 1 < kMostFetches ? std::min(from + width, through) : through;
-      fetch(std::exchange(from, to), to);
-    }
+    fetch(reached, through);
   };
   client::await_record_changes(
       api::record_port(cluster_.reader()),

@@ -31,12 +31,15 @@ class Follower {
   [[nodiscard]] const leases::SpaceInfo& space() const { return space_; }
 
  private:
+  static constexpr std::uint64_t kWidestPage = 1ULL << 60;
+
   void step();
   void catch_up();
   void ask_for_revision();
   [[nodiscard]] Instant fill_gap(Instant now);
   void load();
   void fetch(Revision after, Revision through);
+  void fetch_page(Revision after, Revision through);
   [[nodiscard]] bool has_failed(const client::Reply* failure);
 
   Cluster& cluster_;
@@ -53,6 +56,7 @@ class Follower {
   Revision gap_end_;
   Instant fill_at_;
   std::size_t fetching_ = 0;
+  std::uint64_t page_width_ = kWidestPage;  // In revisions. It grows until a page is full.
   std::multimap<Revision, client::RecordList> pages_;  // By the revision that each follows.
   Instant fetched_at_;                                 // When a page last had a change.
   unsigned loads_ = 0;                                 // Since the mirror was last up to date.

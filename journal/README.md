@@ -143,6 +143,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [renewals-by-deadline](renewals-by-deadline.md): why a holder of 100,000 leases lost them.
 - [source-ports](source-ports.md): leaving a dead backend of a UDP load balancer.
 - [gateway](gateway.md): the HTTP gateway's server, keys and pool of clients, with first figures against etcd.
+- [etcd-front](etcd-front.md): etcd's API on a mirror, a late withdrawal that made two holders, and a missed target.
 - [gateway-keep-alives](gateway-keep-alives.md): many leases in one HTTP request, and how a caller gives up a wait.
 - [idempotency-keys](idempotency-keys.md): a retry through any gateway gets the first result, with no handle in the log.
 - [records-in-each-interface](records-in-each-interface.md): idempotency keys on staged commits, whole commits in a stream, and what each interface costs.
@@ -163,6 +164,10 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [who-and-when](who-and-when.md): each holder's principal, host and date in eight bytes, and a trail that says who held a name.
 - [gangs](gangs.md): thousands of names that follow one lease, and wait without deadlock.
 - [what-lease-time-counts](what-lease-time-counts.md): the rule for lease time, three that lost, and where P7 and P8 conflict.
+- [some-of-a-pool](some-of-a-pool.md): any k of 64 names in one step, and why the pool is not in the machine.
+- [why-a-lease-ended](why-a-lease-ended.md): the last renewal without storing it, and how a library tells a pause from a cut.
+- [many-principals](many-principals.md): what stands between 1,000 principals and 30,000. Not built.
+- [anchors](anchors.md): etcd's leases as rows of the record store, the pace of their expiry, and why they wait out doubt.
 - [records](records.md): permanent values beside the leases: one guarded commit, pages in slices, and what a loss makes of them.
 - [causes-decide](causes-decide.md): how gangs join their lines at once, take turns, and date the changes that they put off.
 

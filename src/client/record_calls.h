@@ -29,6 +29,9 @@ struct CommitRequest {
 
 // Fills `request.encoded`, unless something is wrong.
 [[nodiscard]] leases::Problem prepare_commit(const leases::Commit& commit, CommitRequest& request);
+// When to repeat a write that began then, after a CommitDeferred. Nothing if the call should end.
+[[nodiscard]] std::optional<Instant> when_to_repeat(const RecordPort& port, Instant began,
+                                                    const Reply& deferred);
 // The reply is that of its last write, or says that the commit was not executed.
 void commit(RecordPort port, CommitRequest request, Instant now, ReplyHandler on_reply);
 
@@ -47,7 +50,11 @@ struct RecordQuery {
       revision;  // A list is at this, and changes are after it. Zero: the newest.
   // A list that has this many bytes ends with its page, and has `more`.
   std::size_t enough_bytes = SIZE_MAX;
+  leases::RecordRevision through{};  // Changes end with this. Zero: the newest.
 };
+
+[[nodiscard]] leases::RecordRead::Keys keys_around(
+    const leases::KeyRange& range);  // The narrowest.
 
 [[nodiscard]] leases::Problem find_problem_in(const RecordQuery& query);
 // All the records, or the first `limit` unless that is zero, as of one revision.

@@ -40,10 +40,7 @@ constexpr auto kWrites = std::to_array<Route<Posted>>({
     {"/v1/acquire", acquire_in},
     {kCancelAcquire, acquire_in},
     {"/v1/release", [](Fields& in) -> Posted { return leases::Release{in.handle("handle")}; }},
-    {"/v1/acquire-all",
-     [](Fields& in) -> Posted {
-       return leases::AcquireAll{in.members(), in.terms()};
-     }},
+    {"/v1/acquire-all", [](Fields& in) -> Posted { return in.acquire_all(); }},
     {"/v1/transfer", [](Fields& in) -> Posted { return leases::Transfer{in.handle("handle")}; }},
     {"/v1/redeem",
      [](Fields& in) -> Posted {

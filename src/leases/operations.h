@@ -27,7 +27,7 @@ struct Granted {
 };
 
 struct GrantedAll {
-  std::vector<Token> tokens;  // In the order of the members.
+  std::vector<Token> tokens;  // In the order of the members, or of the candidates.
   Millis ttl{};
 };
 
@@ -273,7 +273,7 @@ using Result =
                  Principals, Changes, HistoryGone, LineCleared, WaitLeft, Recorded, KeyRefused,
                  KeptAlive, HandedOff, Adopted, AdoptionPending, ValueSet, CordonState, Piece,
                  Inspected, Actions, GangState, GangPage, Committed, GuardFailed, CommitDeferred,
-                 PartStaged, RecordSlice, Spaces>;
+                 PartStaged, RecordSlice, Spaces, AnchorRefused, AnchorsRenewed, Anchors>;
 
 // Notices.
 

@@ -104,6 +104,10 @@ TEST_F(LeaseCommands, NamesCanBeSharedTakenTogetherAndListed) {
   run("acquire-all gang/0 pool --shared", 1);
   run("acquire-all $(seq -f gang/%02g 16) --ttl 1h --value " + std::string(200, 'v'));
 
+  EXPECT_EQ(run("acquire-all $(seq -f gang/%02g 16) spare unused --count 1")["name"], "spare");
+  run("acquire-all pool gang/01 unused --count 2", 1);
+  run("acquire-all pool unused --count 3", 2);
+
   Command list = start("list gang/");
   for (int i = 1; i <= 16; ++i) EXPECT_EQ(list.next_line()["name"], fmt::format("gang/{:02}", i));
   EXPECT_TRUE(list.next_line().is_null());
@@ -149,6 +153,31 @@ TEST_F(LeaseCommands, AWaiterThatIsInterruptedLeavesTheLine) {
   await_waiters("printer", 1);
   EXPECT_EQ(bob.interrupt(), 4);
   EXPECT_EQ(run("get printer")["waiter_count"], 0);
+}
+
+TEST_F(LeaseCommands, WhySaysWhoHeldANameAndHowEachLeaseEnded) {
+  run("why printer", 1);
+  run("acquire printer/other --ttl 1h");
+  run("release " + run("acquire printer --ttl 1h").at("handle").get<std::string>());
+  const json dead = run("acquire printer --ttl 1s").at("token");
+  const json victim = run("acquire printer --ttl 6s --wait 1m").at("token");
+  const std::string key = folder.path() / "boss.key";
+  run("add-principal boss " + key + " --admin printer");
+  run("preempt printer --ttl 1h --key " + key);
+
+  Command why = start("why printer");
+  EXPECT_EQ(why.next_line()["holder_count"], 4);
+  EXPECT_EQ(why.next_line()["ended"], "released");
+  json line = why.next_line();
+  EXPECT_TRUE(line["token"] == dead && line["ended"] == "expired" && !line.contains("preempted"));
+  EXPECT_TRUE(line["principal"] == "default" && line.at("last_renewed") < line["until"]) << line;
+  line = why.next_line();
+  EXPECT_TRUE(line["token"] == victim && line["preempted"] == true && line["revoked_by"] == "boss")
+      << line;
+  EXPECT_FALSE(why.next_line().contains("ended"));
+
+  EXPECT_EQ(run("why printer --last 2")["holder_count"], 2);
+  EXPECT_EQ(run("why printer --token " + dead.dump())["holder_count"], 1);
 }
 
 TEST_F(LeaseCommands, NamesAndTokensMeanWhatTheySay) {

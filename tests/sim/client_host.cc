@@ -72,6 +72,14 @@ CallPtr ClientHost::acquire_all(std::vector<Bytes> names, const Wish& wish) {
   return call;
 }
 
+CallPtr ClientHost::acquire_some(std::vector<Bytes> names, std::size_t count, const Wish& wish) {
+  const auto call = open_call();
+  running_->acquirer.acquire_some(
+      {{std::move(names)}, std::vector<leases::Secret>(count), terms_of(wish)}, now(),
+      claim_for(call, wish));
+  return call;
+}
+
 CallPtr ClientHost::redeem(leases::Handle ticket, const client::Belief& former,
                            leases::Millis ttl) {
   const auto call = open_call();
@@ -156,6 +164,37 @@ client::ListHandler ClientHost::ends_list(client::ListHandler on_list) {
 CallPtr ClientHost::commit(client::CommitRequest request) {
   const auto call = open_call();
   client::commit(record_port(), std::move(request), now(), ends(call));
+  return call;
+}
+
+CallPtr ClientHost::grant_anchor(const Bytes& space, leases::AnchorId id, leases::Millis ttl) {
+  const auto call = open_call();
+  client::grant_anchor(record_port(), space, id, ttl, now(), ends(call));
+  return call;
+}
+
+CallPtr ClientHost::revoke_anchor(const Bytes& space, leases::AnchorId id) {
+  const auto call = open_call();
+  client::revoke_anchor(record_port(), space, id, now(), ends(call));
+  return call;
+}
+
+// Gives `end` the answer of a call of several requests, as if it were one reply.
+static auto as_one_reply(client::ReplyHandler end) {
+  return [end = std::move(end)](auto answer, const client::Reply* failure) {
+    end(failure != nullptr ? *failure : client::Reply{client::Outcome::kDone, std::move(answer)});
+  };
+}
+
+CallPtr ClientHost::renew_anchors(const Bytes& space, std::span<const leases::AnchorId> ids) {
+  const auto call = open_call();
+  client::renew_anchors(record_port(), space, ids, now(), as_one_reply(ends(call)));
+  return call;
+}
+
+CallPtr ClientHost::list_anchors(const Bytes& space, leases::AnchorId id) {
+  const auto call = open_call();
+  client::list_anchors(record_port(), space, id, now(), as_one_reply(ends(call)));
   return call;
 }
 

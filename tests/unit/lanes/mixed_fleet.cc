@@ -102,6 +102,10 @@ Operation MixedFleet::rare_operation(Ask& ask) {
   if (kind <= 4) {
     ask.name = name();
     if (kind == 2) return Preempt{{ask.name, ask.secret, terms(), 500ms}};
+    if (below(3) == 0) {
+      return AcquireSome{
+          {{ask.name, name() + "/too", ask.name + "/or"}}, {ask.secret, {}}, terms()};
+    }
     return AcquireAll{{{ask.name, ask.secret}, {name() + "/too", {}}}, terms()};
   }
   ask.name = known.name;
@@ -117,8 +121,12 @@ Operation MixedFleet::rare_operation(Ask& ask) {
 
 RecordWrite MixedFleet::record_write() {
   if (below(20) == 0) return {"n/space", RecordWrite::Add{{.bytes = 16 << 10, .rate = 2000}}};
+  const AnchorId anchor{below(3)};
+  if (below(6) == 0) return {"n/space", RecordWrite::GrantAnchor{anchor, 200ms}};
+  if (below(20) == 0) return {"n/space", RecordWrite::RenewAnchors{{anchor}}};
+  if (below(20) == 0) return {"n/space", RecordWrite::RevokeAnchor{anchor}};
   const Bytes key = name();
-  Commit commit{.changes = {Commit::Put{key, Bytes(below(200), 'r')}}};
+  Commit commit{.changes = {Commit::Put{key, Bytes(below(200), 'r'), anchor}}};
   if (below(3) == 0) commit.changes = {Commit::Delete{{key, key + "5"}}};
   if (below(3) == 0) commit.guards = {{{key}}};
   const Bytes encoded = wire::encode(commit);
@@ -166,7 +174,9 @@ void MixedFleet::take(const Ask& ask, const Result& result) {
       },
       [&](const Principal& team) { team_ = team.credential; },
       [&](const Granted& granted) { keep(granted.token); },
-      [&](const GrantedAll& granted) { keep(granted.tokens.front()); },
+      [&](const GrantedAll& granted) {
+        if (granted.tokens.front() != Token{}) keep(granted.tokens.front());
+      },
       [&](const Queued& queued) { keep(queued.place); },
       [&](const Transferred& transferred) { keep(transferred.ticket); },
       [&](const Adopted& adopted) { keep(adopted.token); },

@@ -86,7 +86,10 @@ The simulator's invariant allowed 2 s in every outage, so it missed this. It now
 | A `Ping` says "in a view" | Only reasoned. Replicas are in a view while all stamps are lost, or the leader's execution hangs, and they notice a lost leader only after a timeout that stretches. |
 | Patience follows the latest saves | Only reasoned. The save that ends one outage is slow, so the next outage would count. So would any outage on a long link. |
 | Count the wait afterwards, once its cause is known | Unsafe. A lease that was stamped during the wait would be charged for time before its grant. |
-| **A replica says that it waits for its disk** | Chosen. It sends `Votes` with no digests once its writes take 40 ms. The clock runs while the leader and a majority are heard in one view, and are no quorum without such replicas. |
+| **A replica says that it waits for its disk** | Chosen. It sends `Votes` with no digests once a write has taken 40 ms. The clock runs while the leader and a majority are heard in one view, and are no quorum without such replicas. |
+
+The strict invariant then failed in 4 of 8,000 seeds, by 6 to 12 ms. The clock had run on from the last answer, which can come well after the last save. It now runs on from the earlier of the two.
+And a replica had reported a quick write as slow if its last ones had been. That was meant to close gaps between its reports, but the clock bridges those anyway.
 
 That has a price. A large call that keeps being lost makes the leader step down again and again, and each election waits out a backoff of 150 to 400 ms. The clock had run through those outages, and now stands in them.
 So in `large_stamps_lost` a waiter is 4.9 to 5.2 s late, where it was 4.2. The needless elections are the failure detector's fault, and remain.
@@ -122,4 +125,3 @@ The stamper's wait for a new session's backlog stays: it is what keeps holders s
 - Before `finalize`, a large call that keeps being lost stops the clock, which it did not under 0.4.0. Only `LostCalls` told the stamper that no renewal was among the losses.
 - A link that is down for half of each second or more keeps the doubt up, so a waiter is up to 1.6 s later than the outages alone would make it.
 - The fleet that relapsed under a flood (seed 81400150176) no longer did in 100 runs. Why was not traced.
-- Waiting gangs still poll. One now asks again by its holder's deadline, but it is not told of a release, so a long line of gangs still drains slowly.

@@ -30,7 +30,7 @@ Instant Voter::date_write(Instant now) {
 
 void Voter::report_slow_disk() {
   const Log& log = ledger_.log();
-  if (context_.detector.seen().write_time < kSlowWrite || ledger_.durable_end() >= log.end() ||
+  if (context_.detector.seen().pending_write < kSlowWrite || ledger_.durable_end() >= log.end() ||
       log.config().version < kVersion4 ||
       context_.now() - reported_at_ < context_.timing().heartbeat / 2) {
     return;

@@ -50,6 +50,11 @@ class ServiceClock {
     runs_until_ = now + kRunsAfterSave;
     note_answer(now);
   }
+  // A quorum has voted for a new slot. Its answer may come much later, when an outage has begun.
+  void note_votes(Instant now) {
+    restart(now);
+    votes_until_ = now + kRunsAfterSave;
+  }
   // Some slot is answered, though perhaps renewals are not.
   void note_answer(Instant now) {
     restart(now);
@@ -105,16 +110,19 @@ class ServiceClock {
         std::clamp((since_ - awake_since_ - least_pause_) / 16, 0ns, kLongestRest);
     const Instant end =
         now - since_ > least_pause_ ? since_ + floor<std::chrono::milliseconds>(rest) : now;
-    const Instant until = marks_doubt_ ? answer_due(awaits_disks_) : runs_until_;
+    const Instant until = marks_doubt_
+                              ? std::min(answers_until_, votes_until_) + patience(awaits_disks_)
+                              : runs_until_;
     const bool is_slow = service_ == Service::kStrained && !marks_doubt_;
     return std::max(std::min({now, end, until}) - since_, 0ns) /
            (is_slow ? kSlowdownBeforeVersion4 : 1);
   }
   [[nodiscard]] Duration answering(Instant now) const {
-    return std::max(std::min(now, answer_due(hears_replicas_ || awaits_disks_)) - since_, 0ns);
+    const Instant until = answers_until_ + patience(hears_replicas_ || awaits_disks_);
+    return std::max(std::min(now, until) - since_, 0ns);
   }
-  [[nodiscard]] Instant answer_due(bool is_patient) const {
-    return answers_until_ + (is_patient ? kSlowestSave - kRunsAfterSave : 0ns);
+  [[nodiscard]] static Duration patience(bool has_cause) {
+    return has_cause ? kSlowestSave - kRunsAfterSave : 0ns;
   }
   void restart(Instant now) {
     reading_ += counted(now);
@@ -132,6 +140,7 @@ class ServiceClock {
   Instant awake_since_;
   Instant runs_until_;
   Instant answers_until_;
+  Instant votes_until_ = kNever;  // No slot is answered before the first.
   Service service_ = Service::kNormal;
   bool hears_replicas_ = false;
   bool awaits_disks_ = false;

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/client_messages.h"
+
 namespace tidelock::nopaxos {
 namespace {
 
@@ -58,7 +60,7 @@ TEST_F(Doubting, OnlyRepeatedStallsLeaveTimeForASearch) {
   run_for(400ms, {.log_is_down = true});
   EXPECT_LE(run_for(600ms), settings.heartbeat_interval);
   run_for(400ms, {.log_is_down = true});
-  EXPECT_GE(run_for(600ms), 290ms);
+  EXPECT_GE(run_for(600ms), kMaxDeferral);  // A searching client tries as often.
 }
 
 }  // namespace

@@ -76,6 +76,13 @@ TEST_F(LeaseTime, DoesNotWaitForReplicasThatItOnlyHears) {
   EXPECT_EQ(clock.read(now + 1min), ServiceClock::kRunsAfterSave);
 }
 
+TEST_F(LeaseTime, CountsAnOutageFromTheLastVotesThoughTheirAnswerComesLater) {
+  clock.begin_to_mark_doubt(now);
+  clock.note_votes(now);
+  clock.note_answer(now += 50ms);
+  EXPECT_EQ(clock.read(now + 1min), ServiceClock::kRunsAfterSave);
+}
+
 TEST_F(LeaseTime, WithholdsAllTheTimeOfServiceThatItDidNotCount) {
   clock.set_service(Service::kStrained, now);
   EXPECT_EQ(serve_for(8s), 250ms);

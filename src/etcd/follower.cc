@@ -106,6 +106,7 @@ Instant Follower::fill_gap(Instant now) {
 // the history as the last.
 void Follower::load() {
   const std::uint64_t history = lead(space_.revision, space_.floor) >> std::min(loads_++, 63U);
+  loaded_at_ = space_.revision;
   ++fetching_;
   client::list_records(api::record_port(cluster_.reader()),
                        {cluster_.space(), all_keys(), {space_.revision.value - history}}, 0,

@@ -27,6 +27,8 @@ class Follower {
   void wake() { timer_.set(Instant::min()); }
   void wake_after_others() { timer_.set(Cluster::now() + 1us); }
 
+  // False from the start of each load until the mirror has caught up with the history.
+  [[nodiscard]] bool is_loaded() const { return mirror_.revision() >= loaded_at_; }
   [[nodiscard]] Mirror& mirror() { return mirror_; }
   [[nodiscard]] const leases::SpaceInfo& space() const { return space_; }
 
@@ -53,6 +55,7 @@ class Follower {
   bool is_asking_ = false;
   Instant ask_at_;
 
+  Revision loaded_at_{1};  // The space's revision when the last load began.
   Revision gap_end_;
   Instant fill_at_;
   std::size_t fetching_ = 0;

@@ -15,7 +15,7 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
 
   void begin() {
     if (const Status* error = find_error_in(txn_)) return fail(error);
-    const bool is_loaded = mirror_.revision() != Revision{};
+    const bool is_loaded = follower_.is_loaded();
     if (is_loaded && is_serializable(txn_)) return answer_now();
     is_loaded && !only_reads(txn_) ? plan(/*is_fresh=*/false) : follower_.barrier(plan_afresh());
   }

@@ -104,7 +104,7 @@ class WatchStream::Watch final : public Watcher {
 void WatchStream::take(const std::shared_ptr<const pb::WatchRequest>& request) {
   const bool is_about_now =
       !request->has_cancel_request() && request->create_request().start_revision() == 0;
-  if (!is_about_now && waiting_ == 0 && revision() != Revision{}) return serve(request);
+  if (!is_about_now && waiting_ == 0 && core_.follower.is_loaded()) return serve(request);
   ++waiting_;
   core_.when_fresh(call_.shared_from_this(), [this, request] {
     --waiting_;

@@ -105,6 +105,16 @@ func TestANewFrontHasTheHistoryAndASlowWatcherMissesNothing(t *testing.T) {
 	fill(ctx, client, 6000, func(i int) string { return fmt.Sprint("k/", i%50) }, strings.Repeat("v", 1500))
 
 	late := connect(t, c.startFront().url)
+	var readers sync.WaitGroup
+	for i := range 50 { // While it loads, it shows no old state.
+		readers.Go(func() {
+			time.Sleep(time.Duration(i) * 2 * time.Millisecond)
+			if got := must(late.Get(ctx, "k/1", clientv3.WithSerializable())); len(got.Kvs) == 0 || got.Kvs[0].Version != 120 {
+				t.Errorf("a serializable read gave the revision %d", got.Header.Revision)
+			}
+		})
+	}
+	readers.Wait()
 	expect(t, "an old value", string(must(late.Get(ctx, "k/0", clientv3.WithRev(first))).Kvs[0].Value), "first")
 	stream := must(pb.NewWatchClient(late.ActiveConnection()).Watch(ctx))
 	check(stream.Send(creation(&pb.WatchCreateRequest{Key: []byte("k/"), RangeEnd: []byte("k0"), StartRevision: first, PrevKv: true})))

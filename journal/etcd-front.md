@@ -20,6 +20,7 @@ Protobuf is linked statically, since each command starts the same program. With 
   and fetches the others' pages side by side. A load that begins at the floor of a full, busy space is always overtaken, so each try takes half as much history.
 - **A watch includes its start revision, and the machine forgets the deletions at its floor.** Serving such a watch would lose events. Refusing it at the floor itself would make clients loop, since they resume at the compaction revision.
   So etcd's compaction revision is the floor plus one. That broke Go's `Observe` in a new space, where floor and revision were equal, so a new space now draws two tokens.
+- **A mirror is not ready once it is loaded,** since it then shows the floor. A model that recorded a run under faults saw a restarted front give a serializable read of an empty space. Now nothing is served until the history has been fetched.
 - **Compacting at the newest revision passes every other front,** which is up to 10 ms behind, and cancels its watches. So a front waits 100 ms before it compacts.
 - **nghttp2 allows 33 cancelled streams a second,** and each wait for a lock can cancel one.
 - **`etcdctl endpoint status` divides by the database's size,** and crashed on an empty space.
@@ -69,5 +70,15 @@ Three rounds of `bench/peers/fronts.py --seconds 4` on 32 quiet virtual cores, a
 
 At 4 KiB a put is five logged writes in two rounds. It cost the replicas 300 µs and the sequencer 130, and rose to 36,300 a second with 2,048 callers.
 Three fronts write less than one, since each answers only once it has fetched the others' rows, in slices of 1 KiB. Their cores were under half busy.
+
+Three more rounds, at 9467b2f3, in which the host took 9%, 2% and 0%. By then such a watch needed no barrier, the writers encoded the commits, and a fetch was split by the last full page's width from its start.
+
+| work | etcd, spread | one front | three fronts |
+|---|---|---|---|
+| `put` | 33,900, 43,200, 45,100 | 74,400, 93,700, 95,700 | 71,200, 77,900, 79,500 |
+| `put-4k` | 16,700, 17,000, 19,400 | 14,900, 23,800, 26,000 | 9,700, 9,770, 10,400 |
+| `locks` | 4,640, 6,530, 7,370 | 7,560, 10,500, 11,200 | 9,790, 10,200, 10,900 |
+
+The barrier was indeed the locks' limit; now the core is, at 72 µs a handover. Moving the encoding gained nothing that shows. We expected half as many puts again with three fronts from the earlier split, and got 8%.
 
 **What is left.** An arena for each call's messages. A commit whose parts and end leave together. A stream of changes that a frontend pushes, which would also end the polling.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -187,6 +189,17 @@ func signal(pid int, signal syscall.Signal) {
 		panic("the status shows no pid")
 	}
 	check(syscall.Kill(pid, signal))
+}
+
+// Its threads run on for a moment after the signal.
+func pause(t *testing.T, pid int) {
+	signal(pid, syscall.SIGSTOP)
+	eventually(t, "it had stopped", func() bool {
+		return !slices.ContainsFunc(must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))), func(file string) bool {
+			stat, err := os.ReadFile(file)
+			return err == nil && !strings.Contains(string(stat), ") T ")
+		})
+	})
 }
 
 // All the puts up to the one of "end".

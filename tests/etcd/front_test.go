@@ -148,7 +148,7 @@ func TestAFrontThatTheFloorHasPassedLoadsAgainAndSaysSo(t *testing.T) {
 	must(client.Put(ctx, "gone", ""))
 	watch := client.Watch(ctx, "gone", clientv3.WithCreatedNotify())
 	<-watch
-	signal(f.Process.Pid, syscall.SIGSTOP)
+	pause(t, f.Process.Pid)
 	must(other.Delete(ctx, "gone"))
 	churn := func() { fill(ctx, other, 3000, func(i int) string { return fmt.Sprint("k/", i%100) }, "") }
 	churn()
@@ -184,7 +184,7 @@ func TestAFrontWithNoClusterRefusesAndThenRecovers(t *testing.T) {
 	})
 	defer resume()
 	for _, replica := range replicas {
-		signal(replica.Pid, syscall.SIGSTOP)
+		pause(t, replica.Pid)
 	}
 	ended := <-strict
 	expectError(t, rpctypes.ErrNoLeader)(nil, ended.Err())
@@ -269,7 +269,7 @@ func TestTheLockServiceWithdrawsNoKeyThatAnotherCallHolds(t *testing.T) {
 		brief, cancel := context.WithCancel(ctx)
 		go lpb.NewLockClient(delayed.ActiveConnection()).Lock(brief, request)
 		eventually(t, "the first try joined", func() bool { return version() == 2 })
-		signal(slow.Process.Pid, syscall.SIGSTOP)
+		pause(t, slow.Process.Pid)
 		cancel()
 		must(service.Unlock(ctx, &lpb.UnlockRequest{Key: ahead.Key}))
 		retry.Wait()

@@ -16,6 +16,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [failure-detector](failure-detector.md): seven rules and one end-to-end signal, in place of ten patches.
 - [measured-timeouts](measured-timeouts.md): timeouts that follow round trips, and one kind of backoff.
 - [known-issues-by-cause](known-issues-by-cause.md): frontends say when calls keep being lost, and other mends that new formats allow.
+- [waiters-are-told](waiters-are-told.md): notices for gangs, turns that outlast a pause, and one state machine for standing in line.
 - [doubt-and-rivals](doubt-and-rivals.md): the clock never slows, and an overdue lease yields to a rival that is heard.
 - [one-rule-for-lease-time](one-rule-for-lease-time.md): a grace and frontends that log their listening, against the slowdown.
 - [needless-failovers](needless-failovers.md): starved and replaying leaders, the order of standing, and the special cases that stayed.

@@ -13,6 +13,7 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | One bit of doubt in each batch | [built](doubt-and-rivals.md), with a principal's rival's time. The batch's mark has six more free bits. |
 | `Votes` with no digests, from a replica that waits for its disk | [built](doubt-and-rivals.md#three-regressions) |
 | A late `Confirm` takes a turn back from a later waiter | [built](doubt-and-rivals.md#three-regressions) |
+| A `YourTurn` for a gang, and longer turns where pauses are long | [built](waiters-are-told.md). Neither changes a format. |
 | [Lanes by name](lanes.md), and their two records in a snapshot | built |
 | Permanent records, committed in parts | [built](records.md), with [anchors](anchors.md). A part is an ordinary request. |
 | `AcquireSome` | [built](some-of-a-pool.md) |

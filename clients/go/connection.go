@@ -27,6 +27,7 @@ type connection struct {
 	channel      *seal.Channel
 	dispatcher   *dispatcher
 	waiters      map[Token]*place
+	gangTurns    map[Token]chan struct{} // By the token of a waiting gang's lease.
 	holders      map[Token]*upkeep
 	rejectedAt   Instant // Never, unless it has been rejected and not welcomed.
 	keyChangedAt Instant
@@ -59,7 +60,8 @@ func dial(config Config) (*connection, error) {
 		sourcePort: sourcePort{socket: socket, probeAt: never, heardAt: longAgo},
 		closed:     make(chan struct{}), loop: loop{now: longAgo, wakeAt: never},
 		channel: seal.NewChannel(key, randomBytes(), seal.FirstHello(uint64(randomOpaque()))),
-		waiters: map[Token]*place{}, holders: map[Token]*upkeep{}, rejectedAt: never, keyChangedAt: longAgo,
+		waiters: map[Token]*place{}, gangTurns: map[Token]chan struct{}{},
+		holders: map[Token]*upkeep{}, rejectedAt: never, keyChangedAt: longAgo,
 	}
 	frontends := newFrontendList(knownFrontends{}, uint64(randomOpaque()))
 	frontends.zone = config.zone()
@@ -99,6 +101,8 @@ func (c *connection) onNotice(n notice) {
 	case yourTurn:
 		if waiter := c.waiters[n.Place]; waiter != nil {
 			nudge(waiter.turn)
+		} else if turn := c.gangTurns[n.Place]; turn != nil {
+			nudge(turn)
 		}
 	case renewNow:
 		if holder := c.holders[n.Lease]; holder != nil {

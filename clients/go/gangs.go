@@ -103,6 +103,7 @@ type gangCall struct {
 	isBlocked    bool // The service's last word was that some member is taken.
 	mayBeGranted bool
 	patience     keyPatience
+	turn         chan struct{} // Signals the service's notices, once the gang has had to wait.
 }
 
 func (g *gangCall) acquire(ctx context.Context, names []string) (gang Gang, err error) {
@@ -111,6 +112,7 @@ func (g *gangCall) acquire(ctx context.Context, names []string) (gang Gang, err 
 	}
 	self := g.client.gangs.enter(ctx, g.lease.Token, g.digest)
 	defer self.leave()
+	defer g.stopListening()
 	// A call that may not wait begins only once more, so that it ends however often it is paused.
 	for lapses := 0; ; lapses++ {
 		var state gangState
@@ -176,7 +178,7 @@ func (g *gangCall) attempt(ctx context.Context, self *gangCaller, size int) (sta
 		if state.Stage == gangEnded || state.Stage == gangFilling { // Another call may have begun it anew.
 			return state, errGangLapsed
 		}
-		if !g.client.rest(ctx, state.Pause) {
+		if !g.restUntilTold(ctx, state.Pause) {
 			return state, waitIsOver()
 		}
 		if g.isBlocked && g.wait == 0 { // It took over the gang of a call that might wait.
@@ -184,6 +186,38 @@ func (g *gangCall) attempt(ctx context.Context, self *gangCaller, size int) (sta
 		}
 	}
 	return state, err
+}
+
+// restUntilTold is Client.rest, but a notice that the gang's turn has come cuts the pause short. Of two
+// calls for one gang, the last to rest is told, and its confirm serves both.
+func (g *gangCall) restUntilTold(ctx context.Context, pause time.Duration) bool {
+	if !g.isBlocked || g.wait == 0 {
+		return g.client.rest(ctx, pause)
+	}
+	if g.turn == nil {
+		g.turn = make(chan struct{}, 1)
+	}
+	s := g.client.session
+	s.do(func() { s.gangTurns[g.lease.Token] = g.turn })
+	timer := time.NewTimer(pause)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-g.turn:
+	case <-ctx.Done():
+	case <-g.client.open.Done():
+	}
+	return ctx.Err() == nil && g.client.open.Err() == nil
+}
+
+func (g *gangCall) stopListening() {
+	if s := g.client.session; g.turn != nil {
+		s.do(func() {
+			if s.gangTurns[g.lease.Token] == g.turn {
+				delete(s.gangTurns, g.lease.Token)
+			}
+		})
+	}
 }
 
 func (g *gangCall) send(ctx context.Context, action gangAction, condition Condition) (gangState, error) {

@@ -72,3 +72,22 @@ func TestAGangThatMayNotWaitIsBusyThoughAnotherCallWaitsForIt(t *testing.T) {
 	failsAs(t, errOf(granted()), nil)
 	failsAs(t, job.Release(ctx), nil)
 }
+
+func TestAWaitingGangIsToldOfItsTurn(t *testing.T) {
+	holder, scheduler := connect(t, patient(t)), connect(t, patient(t))
+	name := t.Name() + "/machine"
+	obstacle, job := must(holder.Acquire(ctx, name, long)), must(scheduler.Acquire(ctx, t.Name(), long))
+	call := &gangCall{Conditional: scheduler.If(Condition{}), lease: job.handle, wait: widestWait, isBlocked: true}
+	defer call.stopListening()
+	var err error
+	call.digest, call.parts, err = planGang([]string{name})
+	failsAs(t, err, nil)
+	for _, step := range []gangAction{gangBegin{1, widestWait}, call.parts[0], gangConfirm{}} {
+		must(call.send(ctx, step, Condition{}))
+	}
+	failsAs(t, obstacle.Release(ctx), nil)
+	bounded, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	equal(t, call.restUntilTold(bounded, time.Hour), true)
+	equal(t, must(call.send(ctx, gangConfirm{}, Condition{})).Stage, uint8(gangHeld))
+}

@@ -36,12 +36,6 @@ void Acquirer::on_adopted(Attempts::iterator attempt, const leases::Adopted& ado
 
 // Once it has a ticket, the old handle is spent. So from then on it waits through any outage.
 void Acquirer::on_not_adopted(Attempts::iterator attempt, const Reply& reply, bool awaits_key) {
-  // Any other failure would say that the lease is as it was.
-  const auto give_up = [this, attempt](Instant now) {
-    Reply unknown{
-        .client = attempt->last_reply.client, .number = attempt->last_reply.number, .ended = now};
-    end(attempt, {.reply = std::move(unknown)});
-  };
   const auto* pending = reply.as<leases::AdoptionPending>();
   Duration pause = client_.settings().poll_interval;
   if (pending != nullptr) {
@@ -55,23 +49,28 @@ void Acquirer::on_not_adopted(Attempts::iterator attempt, const Reply& reply, bo
   } else if (reply.outcome == Outcome::kDone || attempt->effect != Effect::kDone) {
     return end(attempt, {.reply = reply});
   } else if (reply.abandoned || is_denial(reply)) {
-    return give_up(reply.ended);
+    return give_up_adoption(attempt, reply.ended);
   }
-  attempt->timer.emplace(client_.connection().schedule(), [this, attempt, give_up](Instant now) {
-    if (attempt->asking) return;
-    if (attempt->waits(now)) {
-      return attempt->effect == Effect::kDone ? poll_ticket(attempt, now)
-                                              : ask(attempt, attempt->operation, now);
-    }
-    if (attempt->leaves_unclaimed && attempt->effect == Effect::kDone)
-      prolong_ticket(*attempt, now);
-    give_up(now);
-  });
-  attempt->timer->set(std::min(reply.ended + pause, std::max(attempt->wait_until, reply.ended)));
+  await(attempt, Stage::kAdopting,
+        std::min(reply.ended + pause, std::max(attempt->wait_until, reply.ended)));
+}
+
+void Acquirer::go_on_adopting(Attempts::iterator attempt, Instant now) {
+  const bool has_ticket = attempt->effect == Effect::kDone;
+  if (attempt->waits(now))
+    return has_ticket ? poll_ticket(attempt, now) : ask(attempt, attempt->operation, now);
+  if (attempt->leaves_unclaimed && has_ticket) prolong_ticket(*attempt, now);
+  give_up_adoption(attempt, now);
+}
+
+// Any other failure would say that the lease is as it was.
+void Acquirer::give_up_adoption(Attempts::iterator attempt, Instant now) {
+  const Reply& last = attempt->last_reply;
+  end(attempt, {.reply = {.client = last.client, .number = last.number, .ended = now}});
 }
 
 void Acquirer::poll_ticket(Attempts::iterator attempt, Instant now) {
-  attempt->asking = true;
+  attempt->stage = Stage::kAsking;
   client_.poll_ticket(on_condition(attempt->claim.condition, attempt->operation),
                       attempt->poll_urgent_at, adoptions_ > 1,
                       std::bind_front(&Attempt::waits, &*attempt), now,

@@ -22,8 +22,14 @@ Reply out_of_time(Instant now) { return {.outcome = Outcome::kNotExecuted, .ende
 
 }  // namespace
 
+void GangCall::Places::on_confirm_due(Due /*due*/, Instant now) {
+  ask();
+  call_.pause_before(&GangCall::confirm, now);
+}
+
 GangCall::GangCall(Client& client, Port port)
-    : port_(std::move(port)),
+    : client_(client),
+      port_(std::move(port)),
       siblings_(client.gang_calls()),
       overtime_(client.settings().retry_for + client.settings().resolve_for) {}
 
@@ -48,7 +54,9 @@ ReplyHandler GangCall::never_at_once(ReplyHandler on_reply) {
 
 // Every loop of the call passes through here, so none outlasts its caller or its time.
 void GangCall::pause_before(void (GangCall::*step)(Instant), Instant when) {
-  port_.at(when, [this, self = shared_from_this(), step](Instant now) {
+  port_.at(when, [this, self = shared_from_this(), step, pause = ++pauses_](Instant now) {
+    if (pause != pauses_) return;
+    if (places_) places_->ask();
     if (now >= until_) overtime_ends_ = std::min(overtime_ends_, now + overtime_);
     if (now < overtime_ends_ && !port_.is_unwanted()) return (this->*step)(now);
     verdict_ ? report(now) : give_up(out_of_time(now));
@@ -134,6 +142,7 @@ void GangCall::retry_or_give_up(void (GangCall::*step)(Instant), Instant now) {
 
 void GangCall::go_on(const leases::GangState& state, bool confirms, Instant now) {
   key_patience_ = {};
+  if (is_granted_) places_.reset();
   if (state.stage == GangStage::kHeld) return list(state.name, now);
   if (port_.is_unwanted()) return give_up(out_of_time(now));
   const Instant next = now + state.pause;
@@ -148,6 +157,8 @@ void GangCall::go_on(const leases::GangState& state, bool confirms, Instant now)
   }
   if (state.stage != GangStage::kWaiting) return pause_before(&GangCall::confirm, next);
   if (now >= until_) return give_up(done_with(leases::Busy{}, now));
+  if (!places_) places_.emplace(*this, request_.lease.token);
+  places_->rest(/*ahead=*/0, now);
   pause_before(&GangCall::confirm, std::min(next, until_));
 }
 

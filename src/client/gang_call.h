@@ -8,6 +8,7 @@
 
 #include "client/client.h"
 #include "client/key_patience.h"
+#include "client/waiter.h"
 #include "leases/gang_names.h"
 
 namespace tidelock::client {
@@ -54,6 +55,16 @@ class GangCall : public std::enable_shared_from_this<GangCall> {
 
  private:
   using Step = decltype(leases::GangStep::step);
+  // A notice cuts its pause short.
+  class Places final : public Waiter {
+   public:
+    Places(GangCall& call, leases::Token lease) : Waiter(call.client_, lease), call_(call) {}
+
+   private:
+    void on_confirm_due(Due due, Instant now) override;
+
+    GangCall& call_;
+  };
 
   [[nodiscard]] ReplyHandler never_at_once(ReplyHandler on_reply);
   void pause_before(void (GangCall::*step)(Instant), Instant when);
@@ -78,6 +89,7 @@ class GangCall : public std::enable_shared_from_this<GangCall> {
   std::uint32_t take_in(const leases::GangPage& page, std::uint32_t first);  // Returns how many.
   void end_listing(Instant now);
 
+  Client& client_;
   Port port_;
   std::shared_ptr<GangCalls> siblings_;  // A host may destroy the client before its calls.
   std::optional<GangCalls::iterator> among_siblings_;
@@ -85,6 +97,8 @@ class GangCall : public std::enable_shared_from_this<GangCall> {
   Instant overtime_ends_ = kNever;
   GangRequest request_;  // It has no names if the call only lists.
   Instant until_ = Instant::min();
+  std::optional<Places> places_;  // Once it has had to wait.
+  std::uint64_t pauses_ = 0;      // Only the latest counts.
   KeyPatience key_patience_;
   std::size_t next_part_ = 0;
   bool has_begun_ = false;  // The service has, or may have, a gang of this call's.

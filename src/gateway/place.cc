@@ -7,20 +7,20 @@
 namespace tidelock::gateway {
 namespace {
 
-constexpr Duration kShortestPollGap = 200ms;  // As "Waiting" in docs/internals/protocol.md says.
+// The joiner must send the keep-alives: an idle client does not find a new frontend when its own
+// dies, and so gets no more notices. Other places share one client, so that they fill few groups.
+PooledClient& keeper_for(const Caller& caller, PooledClient* joiner) {
+  return joiner != nullptr ? *joiner : caller.pool->clients.front();
+}
 
 }  // namespace
 
 Place::Place(Upstream& upstream, Caller caller, leases::Handle handle, PooledClient* joiner)
-    : upstream_(upstream), caller_(std::move(caller)), handle_(handle), joiner_(joiner) {
-  take_seat(keeper().client(), kPlace);
-}
-
-// The joiner must send the keep-alives: an idle client does not find a new frontend when its own
-// dies, and so gets no more notices. Other places share one client, so that they fill few groups.
-PooledClient& Place::keeper() const {
-  return joiner_ != nullptr ? *joiner_ : caller_.pool->clients.front();
-}
+    : Waiter(keeper_for(caller, joiner).client(), handle),
+      upstream_(upstream),
+      caller_(std::move(caller)),
+      keeper_(keeper_for(caller_, joiner)),
+      gets_notices_(joiner != nullptr) {}
 
 bool Place::may_have_lapsed(Instant now) const {
   return now - confirmed_at_ >= leases::outlasted_by(leases::kSkippedPlaceLasts);
@@ -35,30 +35,25 @@ void Place::sleep(std::uint16_t ahead, Instant asked_at, Instant until,
   confirmed_at_ = asked_at;
   alarm_ = &upstream_.at(std::min(until, now + leases::kWaiterSilence),
                          [this, wake = std::move(wake)](Instant then) {
-                           alarm_ = nullptr;
-                           if (joiner_ != nullptr) joiner_->connection().forget_turn(handle_.token);
+                           ask();
                            wake(then);
                          });
-  if (joiner_ != nullptr) joiner_->connection().await_turn(handle_.token, *alarm_);
-  rejoin();
-  const Duration far_back = joiner_ != nullptr ? ahead * leases::kTimePerWaiter : 0ms;
-  fall_due_at(now + std::max(kShortestPollGap, far_back));
-  keeper().wake(now);
+  rest(gets_notices_ ? ahead : 0, now);
+  keeper_.wake(now);
 }
 
-void Place::on_kept(const client::Reply& reply, const leases::KeptAlive& answer,
-                    leases::Seat seat) {
-  const Instant now = reply.ended;
-  confirmed_at_ = reply.first_sent;
-  // The pause that the cluster asks for can be longer than a turn, since it counts on its notices.
-  if (joiner_ == nullptr) fall_due_at(now + kShortestPollGap);
-  if (alarm_ == nullptr) return;
-  const bool has_news = leases::has_seat(answer.called, seat) || caller_.must_stop_waiting();
-  alarm_->set(has_news ? now : std::min(until_, now + leases::kWaiterSilence));
+void Place::on_confirm_due(Due /*due*/, Instant now) {
+  until_ = now;
+  alarm_->set(now);
 }
 
-void Place::keep_alone(Instant now, client::ReplyHandler /*tell*/) {
-  if (alarm_ != nullptr) alarm_->set(now);
+void Place::on_heard(const client::Reply& keep_alive) {
+  const Instant now = keep_alive.ended;
+  confirmed_at_ = keep_alive.first_sent;
+  // The pause that the cluster asks for is long, since it counts on its notices.
+  if (!gets_notices_) fall_due_at(now + keeper_.client().settings().poll_interval);
+  if (stage() != Stage::kResting) return;
+  alarm_->set(caller_.must_stop_waiting() ? now : std::min(until_, now + leases::kWaiterSilence));
 }
 
 }  // namespace tidelock::gateway

@@ -2,20 +2,20 @@
 
 #include <functional>
 
-#include "client/keep_alives.h"
+#include "client/waiter.h"
 #include "gateway/calls.h"
 
 namespace tidelock::gateway {
 
 // A caller's place in line. Keep-alives hold it, many places with one request, as in the libraries.
 // Destroying it sends nothing, so the place falls silent.
-class Place final : private client::Occupant {
+class Place final : private client::Waiter {
  public:
   // The cluster sends notices of a turn only to the client that joined the line. `joiner` is null
   // if that was another attempt's.
   Place(Upstream& upstream, Caller caller, leases::Handle handle, PooledClient* joiner);
 
-  [[nodiscard]] leases::Handle handle() const override { return handle_; }
+  using Waiter::handle;
   // Whether the cluster has been out of touch for long enough to have dropped the place.
   [[nodiscard]] bool may_have_lapsed(Instant now) const;
 
@@ -26,18 +26,16 @@ class Place final : private client::Occupant {
              std::function<void(Instant now)> wake);
 
  private:
-  [[nodiscard]] PooledClient& keeper() const;
-  void on_kept(const client::Reply& reply, const leases::KeptAlive& answer,
-               leases::Seat seat) override;
-  void keep_alone(Instant now, client::ReplyHandler tell) override;
+  void on_confirm_due(Due due, Instant now) override;
+  void on_heard(const client::Reply& keep_alive) override;
 
   Upstream& upstream_;
   Caller caller_;
-  leases::Handle handle_;
-  PooledClient* joiner_;
+  PooledClient& keeper_;
+  bool gets_notices_;
   Instant until_;
   Instant confirmed_at_;            // When the last request that found the place in line was sent.
-  client::Timer* alarm_ = nullptr;  // While it sleeps.
+  client::Timer* alarm_ = nullptr;  // While it rests.
 };
 
 }  // namespace tidelock::gateway

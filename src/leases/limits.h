@@ -36,6 +36,7 @@ inline constexpr std::uint32_t kLeasesPerExtraGroup = 128;
 // A waiter shows that it is alive by a KeepAlive or a Confirm, at least once a second. After
 // kWaiterSilence without one (and up to a second more) the line skips it, but keeps its place.
 inline constexpr Millis kWaiterSilence = 2s;
+inline constexpr Millis kShortestWaitersPause = 200ms;
 inline constexpr Millis kLongestWaitersPause = kWaiterSilence / 2;
 // About the quickest that a line moves. Those far back ask less, or a long line would be a flood.
 inline constexpr Millis kTimePerWaiter = 2ms;

@@ -280,7 +280,7 @@ using Result =
 // A hint to the connection that queued: Confirm now. It is repeated, at growing intervals from
 // 5 ms, until the waiter confirms or its turn is over, so waiters need to poll only rarely.
 struct YourTurn {
-  Token place;
+  Token place;  // Or, from cluster version 4, the lease of a gang whose names are all kept for it.
 };
 
 // A hint to the connection that holds a lease: a Renew would fail, and tell why. It is sent once.

@@ -160,7 +160,7 @@ void Dispatcher::keep_alive(const KeepAlive& request, const Policy& policy, cons
   std::vector<SeatVisit>& sorted = open_->visits;
   if (is_settled()) sorted.clear();
   visits_.clear();
-  const Keeping who{request.client, request_->caller.credential, &policy,
+  const Keeping who{request.client, request_->caller.credential, &policy, group.answer.pause,
                     begin_keep_alive(group, request, tables.is_spread() ? visits_ : sorted)};
   const auto waiters = static_cast<std::uint32_t>(tables.home().lone_waiters());
   const auto give = [&](LaneNumber lane, std::size_t first, bool is_last) {

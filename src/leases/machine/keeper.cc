@@ -105,7 +105,7 @@ void Keeper::hear_from(const Keeping& who, std::span<const SeatVisit> visits) {
     if (place == nullptr || place->granted() || place->expired(now_)) continue;
     if (!who.policy->allows(right_to_keep(*place, claims_), place->name->text)) continue;
     if (place->reserved()) claims_.reservations().note_key(place->token, who.key);
-    report_.outcomes[i] = lines_.keep(*place) ? kCalled : kKept;
+    report_.outcomes[i] = lines_.keep(*place, who.last_pause) ? kCalled : kKept;
     if (counts_line) {
       report_.pause =
           place->name->line->ahead_of(place->token, now_, place->reserved()) * kTimePerWaiter;

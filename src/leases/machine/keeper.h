@@ -16,6 +16,7 @@ struct Keeping {
   ClientId client;
   nopaxos::Credential key;  // It must be in force.
   const Policy* policy = nullptr;
+  Millis last_pause{};           // That the service asked of this group.
   bool names_one_place = false;  // In all lanes.
 };
 

@@ -1,4 +1,4 @@
-// The part of Lines that takes gangs' members out of the way.
+// The part of Lines that calls gangs' members, and takes them out of the way.
 #include <algorithm>
 
 #include "leases/machine/lines.h"
@@ -12,7 +12,44 @@ const Claim* member_with(const Name& name) {
   return name.line ? name.line->called_member() : nullptr;
 }
 
+bool has_turn(const Gang* gang) {
+  return gang != nullptr && gang->stage == GangStage::kWaiting && gang->ready == gang->size;
+}
+
 }  // namespace
+
+const Claim* Lines::member_of(const Gang& gang, ByteView name) const {
+  const Name* found = claims_.names().find(name);
+  if (found == nullptr) return nullptr;
+  const Claim* holder = found->holders.front();
+  const Claim* claim =
+      holder != nullptr && holder->client == gang.id ? holder : claims_.find_place(*found, gang.id);
+  return claim != nullptr && claim->in_gang() ? claim : nullptr;
+}
+
+const Claim* Lines::resting_place_of(const Gang& gang) const {
+  if (version_ < nopaxos::kVersion4 || gang.stage != GangStage::kWaiting || gang.size == 0)
+    return nullptr;
+  const std::span names = claims_.gangs().names().from(gang.id, gang.next % gang.size);
+  const Claim* place = names.empty() ? nullptr : member_of(gang, names.front());
+  return place != nullptr && !place->granted() ? place : nullptr;
+}
+
+// A gang is told once its last name is kept for it. Its turn has no end but its own silence.
+void Lines::call_member(const Claim& member) {
+  claims_.set_alarm(member, kNoAlarm);
+  claims_.move_in_line(member, Stage::kCalled, kMembersDeadline);
+  const Gang* gang = claims_.gangs().find(member.client);
+  if (const Claim* place = has_turn(gang) ? resting_place_of(*gang) : nullptr)
+    remind_gang(*place, 0);
+}
+
+void Lines::remind_gang(const Claim& member, unsigned sent) {
+  const Gang* gang = claims_.gangs().find(member.client);
+  if (!has_turn(gang) || gang->lapses_at <= now_) return claims_.set_alarm(member, kNoAlarm);
+  wakeups_.push_back({member.connection, YourTurn{gang->lease}});
+  remind_again(member, sent + 1);
+}
 
 bool Lines::is_left_over(const Claim& claim) const {
   if (!claim.in_gang() || version_ < nopaxos::kVersion3) return false;

@@ -18,6 +18,11 @@ constexpr std::size_t kGangsPerMillisecond = 10;  // That all the pending ones m
 
 Failed invalid_step(std::string_view why) { return {Failed::Reason::kInvalid, Bytes(why)}; }
 
+bool is_waiting(const Result& result) {
+  const auto* state = std::get_if<GangState>(&result);
+  return state != nullptr && state->stage == GangStage::kWaiting;
+}
+
 }  // namespace
 
 Result Registrar::gang_step(const Applicant& who, const GangStep& request) {
@@ -46,7 +51,12 @@ Result Registrar::gang_step(const Applicant& who, const GangStep& request) {
   const Witness::Acting acting(witness_, lease->owner, lease->provenance.host());
   if (const auto* add = std::get_if<GangStep::Add>(&request.step)) return add_members(*gang, *add);
   if (now_.in_doubt() && !cancels) press_on_names(*gang, last_heard);
-  return cancels ? advance_gang(*gang) : confirm_gang(*gang);
+  if (cancels) return advance_gang(*gang);
+  Result state = confirm_gang(*gang);
+  // A gang's notices go to whoever has confirmed it last, which may be a retry's connection.
+  if (const Claim* place = is_waiting(state) ? lines_.resting_place_of(*gang) : nullptr)
+    claims_.set_connection(*place, who.caller.connection);
+  return state;
 }
 
 Result Registrar::begin_gang(const Applicant& who, const Claim& lease, const GangStep& request) {

@@ -11,7 +11,6 @@
 namespace tidelock::leases {
 namespace {
 
-constexpr Millis kShortestPause = 200ms;
 constexpr std::size_t kSeatsPerWord = 64;
 
 // The seats from `first` on that are below `end`.
@@ -85,8 +84,8 @@ ByteView finish_keep_alive(SeatGroup& group, Millis pause, std::size_t waiters,
                            KeptAliveReply& out) {
   constexpr char kKeptAliveTag = 23;
   static_assert(std::same_as<std::variant_alternative_t<kKeptAliveTag, Result>, KeptAlive>);
-  group.answer.pause =
-      std::clamp(std::max(pause, pause_among(waiters)), kShortestPause, kLongestWaitersPause);
+  group.answer.pause = std::clamp(std::max(pause, pause_among(waiters)), kShortestWaitersPause,
+                                  kLongestWaitersPause);
   out[0] = kKeptAliveTag;
   return {out.data(), wire::put_in_place(&out[1], group.answer)};
 }

@@ -48,7 +48,8 @@ ByteView finish_keep_alive(SeatGroup& group, Millis pause, std::size_t waiters,
                            KeptAliveReply& out);
 
 // A waiter that no notice can reach, as after a failover, learns of its turn from a keep-alive. So
-// it sends two in a turn. But it sends fewer if it is far back in line, or if waiters are many.
+// it sends two in a turn. It sends fewer if it is far back in line, or if waiters are many, and
+// its turn is then longer.
 [[nodiscard]] inline Millis pause_among(std::size_t waiters) {
   constexpr std::size_t kWaitersPerMillisecond = 10;
   return Millis(waiters / kWaitersPerMillisecond);

@@ -62,6 +62,9 @@ class ClaimTable {
     rows_.edit(claim).provenance = {from.host(), from.second(), has_gang};
   }
   void set_unrecorded(const Claim& claim, bool unrecorded);
+  void set_connection(const Claim& place, nopaxos::ConnectionId connection) {
+    if (place.connection != connection) rows_.edit(place).connection = connection;
+  }
   void set_alarm(const Claim& place, LeaseTime alarm);
   void move_in_line(const Claim& place, Stage stage, LeaseTime active_until);
 

@@ -34,6 +34,13 @@ class Line {
         now + std::clamp(place.ttl, kWaiterSilence, kLongestReservedSilence));
   }
 
+  // The place of a waiter that has been told to pause long is active for a nanosecond less. Its
+  // turn is then long enough for its next keep-alive. Such places form runs of their own.
+  static LeaseTime mark_slow(LeaseTime active_until) { return active_until - 1ns; }
+  static bool is_slow(const ClaimState& place) {
+    return (place.active_until + 1ns).time_since_epoch() % 1s == 0ns;
+  }
+
   // A gang's place has no handle, so its secret holds its rank. Zero means that of its own token.
   static Secret secret_for(Token rank) { return {rank.value}; }
 

@@ -95,6 +95,33 @@ TEST(Laggard, GainsOnALoadThatIsFasterThanItsPace) {
   EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 10);
 }
 
+TEST(Laggard, WritesItsBacklogInBoundedStepsWhileTheOthersServe) {
+  Cluster cluster({.settings = {.tick_interval = 200us, .idle_after = 1h}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  cluster.run_for(3s);  // 15,000 slots.
+
+  laggard.slow_disk(40ms);
+  laggard.start();
+  std::uint64_t most_unsynced = 0;
+  cluster.eventually("the laggard catches up", [&] {
+    const ReplicaStatus status = laggard.status();
+    most_unsynced = std::max(most_unsynced, lead(status.end, status.durable));
+    return lead(cluster.saved().end(), status.end) < 10;
+  });
+  EXPECT_LT(most_unsynced, 6000);  // One write under way, and the next.
+}
+
+TEST(Laggard, CatchesUpThoughMoreThanSuchAStepIsStampedDuringEachWrite) {
+  Cluster cluster({.settings = {.tick_interval = 200us, .idle_after = 1h}});
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  cluster.run_for(2s);
+
+  laggard.slow_disk(600ms);
+  EXPECT_LT(time_to_catch_up(cluster, laggard), 5s);
+}
+
 TEST(Laggard, AdoptsALongLogInAFewRoundTripsHoweverSmallItsWindow) {
   Cluster cluster(
       {.settings = {.tick_interval = 500us, .fetch_window = 2}, .weather = {.delay = 1ms}});

@@ -59,6 +59,47 @@ TEST(LargeState, AModerateLoadGetsASnapshotWithinFortySecondsAndThenEveryThirtyI
   for (std::size_t i = 1; i < seconds.size(); ++i) EXPECT_NEAR(seconds[i] - seconds[i - 1], 6, 1);
 }
 
+Plan with_every_state_large() {
+  Plan plan{.settings = {.snapshot_after_bytes = 32 << 10}};
+  plan.layout.usual_snapshot_bytes = 1;
+  return plan;
+}
+
+bool yields(const ReplicaHost& host) { return host.replica().execution_may_yield(); }
+
+TEST(LargeState, TheExecutionOfFollowersYieldsUntilTheGroupNeedsIt) {
+  Cluster cluster(with_every_state_large());
+  EXPECT_EQ(std::ranges::count_if(cluster.replicas(), yields), 0);  // The state is still small.
+  hold_many_leases(cluster);
+  cluster.run_for(2s);
+  EXPECT_FALSE(yields(cluster.leader()));
+  EXPECT_GE(std::ranges::count_if(cluster.replicas(), yields), 3);  // One may serve reads.
+
+  cluster.follower(0).crash();
+  cluster.follower(1).crash();
+  cluster.leader().crash();
+  cluster.run_for(2 * nopaxos::Settings().failure_timeout);
+  for (const ReplicaHost& replica : cluster.replicas())
+    EXPECT_FALSE(replica.up() && yields(replica));
+}
+
+TEST(LargeState, ARestoreYieldsWhileTheOthersServeButNotForEver) {
+  Plan plan = with_every_state_large();
+  plan.settings.idle_after = 1h;
+  Cluster cluster(plan);
+  hold_many_leases(cluster);
+  cluster.run_for(1s);
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  laggard.block_executor(true);
+  laggard.start();
+  cluster.run_for(5s);
+  ASSERT_TRUE(laggard.status().rebuilding);
+  EXPECT_TRUE(yields(laggard));
+  cluster.run_for(6s);
+  EXPECT_FALSE(yields(laggard));
+}
+
 TEST(LargeState, ALaggardGetsEntriesThatAreOnlyOnItsPeersDisks) {
   Cluster cluster(with_no_log_in_memory());
   ReplicaHost& laggard = cluster.follower(3);

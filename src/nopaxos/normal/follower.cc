@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kMaxComingNoOps = 1 << 16;
 constexpr int kAppendedPerTurn = 256;
+constexpr std::uint64_t kOldSlotsPerWrite = 2048;
 
 }  // namespace
 
@@ -45,9 +46,19 @@ void Follower::receive(const Sync& sync) {
   report(ledger_.view().leader);
 }
 
-void Follower::extend_log() {
+// A laggard may hold hundreds of megabytes of stamps behind its last gap. Each write would take
+// longer than the one before, and other replicas may share the disk. Twice the new stamps come on
+// top, so a slow disk still catches up.
+Slot Follower::end_of_gentle_write() {
+  if (std::exchange(written_, ledger_.written()) != written_) stamped_at_write_ = gaps_.stamped();
+  return written_ + kOldSlotsPerWrite + 2 * lead(gaps_.stamped(), stamped_at_write_);
+}
+
+void Follower::extend_log(bool gently) {
   const Log& log = ledger_.log();
+  const Slot gentle_end = end_of_gentle_write();
   for (int i = 0; i < kAppendedPerTurn; ++i) {
+    if (gently && log.end() >= gentle_end) return;
     // What is not known to be saved cannot be trimmed, so it must not grow without bound.
     if (log.bytes_after(ledger_.sync_point()) > context_.settings.max_buffered_bytes) {
       const Slot durable = ledger_.durable_end();

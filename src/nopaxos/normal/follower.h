@@ -18,7 +18,8 @@ class Follower {
   void receive(const Sync& sync);
 
   // Only once the view is installed.
-  void extend_log();
+  // Unless the group waits for a laggard, it appends `gently`: a bounded amount for each write.
+  void extend_log(bool gently);
   void advance(bool probe_leader);
   // The view starts with the log as it is now; the leader is waiting to hear that it is on disk.
   void installed();
@@ -31,6 +32,7 @@ class Follower {
 
  private:
   [[nodiscard]] Slot last_known_noop() const;
+  [[nodiscard]] Slot end_of_gentle_write();
 
   Context& context_;
   Ledger& ledger_;
@@ -38,6 +40,8 @@ class Follower {
   std::deque<Slot> coming_noops_;  // Decided, and beyond the end of our log.
   Slot leader_end_;
   Slot reported_when_full_;
+  Slot written_;  // The end of the last write, and the newest stamp when that began.
+  Slot stamped_at_write_;
   Instant sync_sent_at_;
   Instant probe_at_;
   bool established_ = false;

@@ -21,6 +21,8 @@ class GapRepair {
   // The session is known to have stamped every slot up to `slot`.
   void note_stamped(SessionNumber session, Slot slot);
 
+  [[nodiscard]] Slot stamped() const { return latest_.horizon; }  // The newest that it knows of.
+
   // The batch for the slot after the log, if it is here. It lasts until the next call.
   [[nodiscard]] std::optional<ByteView> take_next();
   // Whether that batch has been asked for often enough to give up on it.

@@ -24,6 +24,7 @@ class Leader {
   [[nodiscard]] Instant acknowledged_at() const;
   // Whether a majority of followers has synced more of the log than this replica has.
   [[nodiscard]] bool followers_ahead() const;
+  [[nodiscard]] Slot followers_end() const;
   // Whether a majority has answered a sync sent just now. Otherwise this may be a zombie, which
   // must not use a renewal to depose its successor.
   [[nodiscard]] bool may_renew() const;

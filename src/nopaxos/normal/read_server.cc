@@ -17,10 +17,16 @@ void ReadServer::receive(const ConfirmRequest& request) {
 
 void ReadServer::receive(const ReadBatch& batch) {
   if (batch.session != session().number || waiting_.size() == kMaxWaitingReadBatches) return;
+  asked_at_ = context_.now();
   waiting_.push_back({.results = {batch.session, batch.number, {}, batch.wanted},
                       .saved = batch.saved,
                       .came_at = context_.now()});
   append_selected(waiting_.back().requests, batch.requests, batch.wanted);
+}
+
+void ReadServer::receive(const FetchRequest& request) {
+  asked_at_ = context_.now();
+  fetches_.receive(request);
 }
 
 void ReadServer::advance(bool normal) {

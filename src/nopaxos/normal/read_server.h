@@ -17,7 +17,8 @@ class ReadServer {
 
   void receive(const ConfirmRequest& request);
   void receive(const ReadBatch& batch);
-  void receive(const FetchRequest& request) { fetches_.receive(request); }
+  void receive(const FetchRequest& request);
+  [[nodiscard]] Instant asked_at() const { return asked_at_; }  // To read, or to fetch.
   // `normal`: the replica takes part in its view, as the leader or as a follower.
   void advance(bool normal);
 
@@ -44,6 +45,7 @@ class ReadServer {
   ConfirmRequest asked_;  // The latest.
   bool confirmation_owed_ = false;
   Instant offered_at_;
+  Instant asked_at_;
   std::deque<Waiting> waiting_;
   FetchServer fetches_{context_, ledger_};
 };

@@ -36,19 +36,20 @@ std::optional<SnapshotFeed::Piece> SnapshotFeed::take() {
   return piece;
 }
 
-bool SnapshotFeed::advance(std::size_t slots_waiting) {
+bool SnapshotFeed::advance(std::size_t slots_waiting, bool gives_way) {
+  gives_way = gives_way && least_parts_ > 1 && slots_waiting >= kSlotsPerStep;
   if (state_ == State::kAbandoning && jobs_.room() > 0) {
     state_ = State::kIdle;
     jobs_.submit([](Job& job) { job.kind = Job::Kind::kAbandonSnapshot; });
   }
-  if (!wants_piece()) return false;
+  if (!wants_piece(gives_way)) return false;
   ++asked_;
   jobs_.submit([&](Job& job) {
     job.kind = Job::Kind::kContinueSnapshot;
     job.epoch = epoch_;
     job.pieces.resize(least_parts_ + slots_waiting / kSlotsPerStep);
   });
-  return wants_piece();
+  return wants_piece(gives_way);
 }
 
 void SnapshotFeed::collect(Job& job) {
@@ -59,7 +60,8 @@ void SnapshotFeed::collect(Job& job) {
   if (job.last) state_ = State::kIdle;
 }
 
-bool SnapshotFeed::wants_piece() const {
+bool SnapshotFeed::wants_piece(bool gives_way) const {
+  if (gives_way && asked_ > 0) return false;
   return state_ == State::kDrafting && asked_ + pieces_.size() < kPiecesAhead && jobs_.room() > 0;
 }
 

@@ -24,14 +24,15 @@ class SnapshotFeed {
   void abandon();
   [[nodiscard]] std::optional<Piece> take();
 
-  // Submits at most one job. Returns whether it has more to do at once.
-  [[nodiscard]] bool advance(std::size_t slots_waiting);
+  // Submits at most one job. Returns whether it has more to do at once. A large snapshot that
+  // `gives_way` has only one job among the slots that wait.
+  [[nodiscard]] bool advance(std::size_t slots_waiting, bool gives_way);
   void collect(Job& job);
 
  private:
   enum class State : std::uint8_t { kIdle, kDrafting, kAbandoning };
 
-  [[nodiscard]] bool wants_piece() const;
+  [[nodiscard]] bool wants_piece(bool gives_way) const;
 
   JobRing<Job>& jobs_;
   State state_ = State::kIdle;

@@ -24,7 +24,7 @@ Snapshotter::Snapshotter(Context& context, Ledger& ledger, Executor& executor,
   draw_threshold();
 }
 
-void Snapshotter::advance(bool yield) {
+void Snapshotter::advance(bool yield, bool leading) {
   yielding_ = yield;
   if (!began_at_ || !executor_.in_step()) began_at_ = context_.now();
   const bool drafting = stage_ == Stage::kWriting || stage_ == Stage::kAwaitingSync;
@@ -32,7 +32,7 @@ void Snapshotter::advance(bool yield) {
     executor_.feed().abandon();
     stage_ = Stage::kIdle;
   }
-  if (stage_ == Stage::kIdle && !yield && is_due()) begin();
+  if (stage_ == Stage::kIdle && !yield && is_due(leading)) begin();
   if (stage_ == Stage::kWriting) write_some();
   // The leader's state is speculative, and must not be published before it is saved.
   if (stage_ == Stage::kAwaitingSync && ledger_.sync_point() >= draft_.mark.slot) {
@@ -69,7 +69,7 @@ bool Snapshotter::can_take_one() const {
          executor_.mark().slot <= ledger_.sync_point();
 }
 
-bool Snapshotter::is_due() const {
+bool Snapshotter::is_due(bool leading) const {
   const Slot slot = executor_.mark().slot;
   if (!executor_.can_begin_snapshot() || slot <= ledger_.snapshot_slot()) return false;
   if (hurried_) return true;
@@ -96,8 +96,8 @@ bool Snapshotter::is_due() const {
   const std::uint64_t weight = uncovered + executor_.extra_weight() - extra_weight_at_last_;
   // Under a moderate load, a large state need not have minutes of log to replay.
   if (weight > unscaled && lag <= unscaled / 4 && last_is_old()) return true;
-  // A heavy load needs two turns in a round.
-  if (weight > threshold / 2 && has_turn(kRoundOfTurns / 2)) return true;
+  // A heavy load needs two turns in a round. The leader, for which clients wait, takes only one.
+  if (!leading && weight > threshold / 2 && has_turn(kRoundOfTurns / 2)) return true;
   return weight > threshold || ledger_.bytes_written() - written_at_last_ > 2 * threshold;
 }
 

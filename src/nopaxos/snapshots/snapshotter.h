@@ -13,7 +13,7 @@ class Snapshotter {
 
   // `yield` leaves the store to a snapshot that is being fetched. Call it before the executor, so
   // that it sees a state that is out of step before that state is rebuilt.
-  void advance(bool yield);
+  void advance(bool yield, bool leading);
   // Keeps `lent_bytes` before the latest snapshot, on top of the usual tail.
   void trim(std::uint64_t lent_bytes);
   // Takes one soon, however short the log is, unless one is under way.
@@ -32,7 +32,7 @@ class Snapshotter {
  private:
   enum class Stage { kIdle, kWriting, kAwaitingSync, kPublishing };
 
-  [[nodiscard]] bool is_due() const;
+  [[nodiscard]] bool is_due(bool leading) const;
   [[nodiscard]] std::uint64_t unscaled_threshold() const;
   [[nodiscard]] bool last_is_old() const;
   [[nodiscard]] bool has_turn(Duration round) const;

@@ -28,6 +28,7 @@ class Ledger {
   [[nodiscard]] bool in_old_view() const { return installed() && log_.needs_lift(); }
 
   [[nodiscard]] Slot durable_end() const { return durable_.end; }
+  [[nodiscard]] Slot written() const { return written_; }  // Or being written.
   [[nodiscard]] WriteNumber last_synced() const { return durable_.number; }
   // The write that has to be synced before all changes so far are on disk.
   [[nodiscard]] WriteNumber last_needed() const;

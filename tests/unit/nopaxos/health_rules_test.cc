@@ -125,7 +125,10 @@ TEST(HealthRules, ForALeaderAboutItsSequencer) {
      kProbe, kSequencerSilent},
     {"silent, as the last one was",
      [](Seen& s) { s.sequencer.heard_at -= 50ms; s.replaced_sequencer_at = kNow - 1s; },
-     kResign, kSequencerSilent},
+     kRenewView, kSequencerSilent},
+    {"silent, as the last one was, but not to a follower",
+     [](Seen& s) { s.sequencer.heard_at -= 50ms; s.replaced_sequencer_at = kNow - 1s;
+                   s.own.followers_end = s.sequencer.stamped.next(); }, kResign, kSequencerSilent},
     {"exited, though the last one was silent",
      [](Seen& s) { s.sequencer.heard_at -= 15ms; s.sequencer.port_closed = true;
                    s.replaced_sequencer_at = kNow - 1s; }, kRenewView, kSequencerExited},

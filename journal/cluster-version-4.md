@@ -14,7 +14,9 @@ Version 4 may change until 0.5.0 is released. This file keeps its list, and says
 | `Votes` with no digests, from a replica that waits for its disk | [built](doubt-and-rivals.md#three-regressions) |
 | A late `Confirm` takes a turn back from a later waiter | [built](doubt-and-rivals.md#three-regressions) |
 | [Lanes by name](lanes.md), and their two records in a snapshot | built |
-| Permanent records, committed in parts | [built](records.md), without the anchors that etcd's leases need. A part is an ordinary request. |
+| Permanent records, committed in parts | [built](records.md), with [anchors](anchors.md). A part is an ordinary request. |
+| `AcquireSome` | [built](some-of-a-pool.md) |
+| The circumstances of an expiry or a preemption, in the history and its snapshot | [built](why-a-lease-ended.md) |
 | Compact `Forward`s and `Answers` | [built](#the-proxies-link). They store nothing, but wait for the version as any new message does. |
 | A first `Get` or `Inspect` that cannot list all the holders lists only a few | [built](short-answers.md). It changes no request, and stores nothing. |
 | Messages in pieces, for a small MTU | [built](small-mtus.md). It needs no cluster version. |

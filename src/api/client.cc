@@ -15,7 +15,8 @@ std::shared_ptr<Engine> start_engine(const ClientOptions& options) {
 }
 
 client::Upkeep upkeep(Engine& engine, const LeaseOptions& options) {
-  if (!options.on_change) return {.auto_renew = options.auto_renew, .hears_notices = true};
+  if (!options.on_change)
+    return {.auto_renew = options.auto_renew, .hears_notices = true, .stalls = &engine.stalls()};
   return {
       .auto_renew = options.auto_renew,
       .on_change =
@@ -23,7 +24,8 @@ client::Upkeep upkeep(Engine& engine, const LeaseOptions& options) {
                                               Instant) {
             engine.callbacks().run(std::bind_front(tell, holding.handle().token.value, standing));
           },
-      .hears_notices = true};
+      .hears_notices = true,
+      .stalls = &engine.stalls()};
 }
 
 Engine::Job leaves_unclaimed(const detail::LeaseState& lease,
@@ -94,6 +96,20 @@ Pending<T> acquire_as(Engine& engine, std::string name, LeaseOptions options,
                                   now, claim(engine, options, meeting, waiting));
     if (waiting) waiting->wait = begun;
   });
+}
+
+Pending<std::vector<Lease>> acquire_some(Engine& engine, std::vector<std::string> names,
+                                         std::size_t count, LeaseOptions options) {
+  const leases::AcquireSome some{
+      {std::move(names)},
+      std::vector<leases::Secret>(std::min(count, leases::kMaxMembers + 1)),
+      api::to_wire(options)};
+  const Operation checked = with_condition(some, options);
+  return api::begin_if_valid<std::vector<Lease>>(
+      engine, checked,
+      [&engine, some, options = std::move(options)](const auto& meeting, Instant now) {
+        engine.acquirer().acquire_some(some, now, claim(engine, options, meeting));
+      });
 }
 
 template <class T>
@@ -173,9 +189,11 @@ Pending<Leadership> Client::campaign(std::string name, CampaignOptions options) 
 }
 
 Pending<std::vector<Lease>> Client::acquire_all(std::vector<std::string> names,
-                                                LeaseOptions options) {
+                                                LeaseOptions options,
+                                                std::optional<std::size_t> count) {
   Engine& engine = *engine_;
   if (options.wait != 0ms) return refuse_to_wait<std::vector<Lease>>(engine);
+  if (count) return acquire_some(engine, std::move(names), *count, std::move(options));
   leases::AcquireAll all{.terms = api::to_wire(options)};
   for (const std::string& name : names) all.members.push_back({name});
   const Operation checked = with_condition(std::move(all), options);

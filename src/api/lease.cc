@@ -68,6 +68,8 @@ Lease::~Lease() = default;
 
 Token Lease::token() const { return state_->handle.token.value; }
 
+const std::string& Lease::name() const { return state_->holding->belief().name; }
+
 Handle Lease::handle() const {
   return state_->engine->inherited() ? Handle{} : api::to_saved(state_->handle);
 }
@@ -81,6 +83,11 @@ Clock::time_point Lease::safe_until() const {
 Standing Lease::standing() const {
   if (state_->engine->inherited()) return Standing::kLost;
   return state_->engine->inspect([this](Instant now) { return state_->holding->standing(now); });
+}
+
+Trouble Lease::trouble() const {
+  if (state_->engine->inherited()) return Trouble::kNone;
+  return state_->engine->inspect([this](Instant now) { return state_->holding->trouble(now); });
 }
 
 Pending<Clock::time_point> Lease::renew(Millis ttl) {

@@ -67,36 +67,43 @@ Plan with_every_state_large() {
 
 bool yields(const ReplicaHost& host) { return host.replica().execution_may_yield(); }
 
-TEST(LargeState, TheExecutionOfFollowersYieldsUntilTheGroupNeedsIt) {
-  Cluster cluster(with_every_state_large());
-  EXPECT_EQ(std::ranges::count_if(cluster.replicas(), yields), 0);  // The state is still small.
-  hold_many_leases(cluster);
-  cluster.run_for(2s);
-  EXPECT_FALSE(yields(cluster.leader()));
-  EXPECT_GE(std::ranges::count_if(cluster.replicas(), yields), 3);  // One may serve reads.
-
-  cluster.follower(0).crash();
-  cluster.follower(1).crash();
-  cluster.leader().crash();
-  cluster.run_for(2 * nopaxos::Settings().failure_timeout);
-  for (const ReplicaHost& replica : cluster.replicas())
-    EXPECT_FALSE(replica.up() && yields(replica));
-}
-
-TEST(LargeState, ARestoreYieldsWhileTheOthersServeButNotForEver) {
-  Plan plan = with_every_state_large();
-  plan.settings.idle_after = 1h;
-  Cluster cluster(plan);
+// Its restore never ends, as if it were starved.
+ReplicaHost& restart_a_follower(Cluster& cluster) {
   hold_many_leases(cluster);
   cluster.run_for(1s);
   ReplicaHost& laggard = cluster.follower(3);
   laggard.crash();
   laggard.block_executor(true);
   laggard.start();
-  cluster.run_for(5s);
+  cluster.run_for(2s);
+  return laggard;
+}
+
+TEST(LargeState, ARestoreYieldsWhileTheOthersServeButNotForEver) {
+  Cluster cluster(with_every_state_large());
+  const ReplicaHost& laggard = restart_a_follower(cluster);
   ASSERT_TRUE(laggard.status().rebuilding);
   EXPECT_TRUE(yields(laggard));
-  cluster.run_for(6s);
+  EXPECT_EQ(std::ranges::count_if(cluster.replicas(), yields), 1);
+  cluster.run_for(nopaxos::Leeway::kLasts);
+  EXPECT_FALSE(yields(laggard));
+}
+
+TEST(LargeState, ARestoreStopsYieldingWhenTheGroupStopsServing) {
+  Cluster cluster(with_every_state_large());
+  const ReplicaHost& laggard = restart_a_follower(cluster);
+  ASSERT_TRUE(yields(laggard));
+  cluster.follower(0).crash();
+  cluster.follower(1).crash();
+  cluster.leader().crash();
+  cluster.run_for(2 * nopaxos::Settings().failure_timeout);
+  EXPECT_FALSE(yields(laggard));
+}
+
+TEST(LargeState, TheRestoreOfASmallStateNeverYields) {
+  Cluster cluster({.settings = {.snapshot_after_bytes = 32 << 10}});
+  const ReplicaHost& laggard = restart_a_follower(cluster);
+  ASSERT_TRUE(laggard.status().rebuilding);
   EXPECT_FALSE(yields(laggard));
 }
 

@@ -12,6 +12,7 @@ void RecordStore::inherit(const RecordStore& lost, std::uint64_t slot, RecordRev
     const Position position = spaces_.position_of(space);
     index(space);
     const auto add = [&](ByteView key, const Version& row) {
+      if (row.anchor != AnchorId{}) return;
       add_version(index_at(position).enter(key),
                   {position, 0, key, revision, row.created, row.version, row.value});
     };
@@ -41,6 +42,7 @@ std::vector<RecordWrite> RecordStore::as_commits() const {
   std::vector<RecordWrite> commits;
   for (const auto& [name, space] : by_name_) {
     for (const RecordKey* key : index_of(*space).live()) {
+      if (key->live()->anchor != AnchorId{}) continue;
       const Commit put{
           .changes = {Commit::Put{Bytes(key->text()), Bytes(key->live()->value.view())}}};
       commits.push_back({space->name, RecordWrite::Finish{{}, 0, wire::encode(put)}});

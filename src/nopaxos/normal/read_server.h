@@ -17,8 +17,7 @@ class ReadServer {
 
   void receive(const ConfirmRequest& request);
   void receive(const ReadBatch& batch);
-  void receive(const FetchRequest& request);
-  [[nodiscard]] Instant asked_at() const { return asked_at_; }  // To read, or to fetch.
+  void receive(const FetchRequest& request) { fetches_.receive(request); }
   // `normal`: the replica takes part in its view, as the leader or as a follower.
   void advance(bool normal);
 
@@ -45,7 +44,6 @@ class ReadServer {
   ConfirmRequest asked_;  // The latest.
   bool confirmation_owed_ = false;
   Instant offered_at_;
-  Instant asked_at_;
   std::deque<Waiting> waiting_;
   FetchServer fetches_{context_, ledger_};
 };

@@ -5,7 +5,7 @@
 namespace tidelock::server {
 
 // Puts the threads that work on the lease machine under SCHED_IDLE and back. Any other thread then
-// takes their core at once, so on a full machine no loop waits behind a follower's execution.
+// takes their core at once, so on a full machine no loop waits behind a laggard's replay.
 // All calls are for the loop. See journal/yielding-to-the-voters.md.
 class ExecutionPriority {
  public:

@@ -71,6 +71,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [replica-cost](replica-cost.md): what an operation costs a replica, and what limits one group.
 - [snapshot-cost](snapshot-cost.md): why a snapshot stalled ten million renewed leases, and how its encoding left the execution thread.
 - [slow-spells](slow-spells.md): how a slow disk stalled a million requests a second, and why a large state is compressed.
+- [yielding-to-the-voters](yielding-to-the-voters.md): what a lost zone's slow seconds consist of, and which background work gives way.
 - [short-paths](short-paths.md): how acquires, releases and expiries came to take half the instructions.
 - [short-answers](short-answers.md): why a `get` of a name with many holders gives only the first few, and needs no new request.
 - [restore-on-all-cores](restore-on-all-cores.md): what a restart with ten million leases waits for, and why replicas take turns at snapshots.

@@ -71,6 +71,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [snapshot-cost](snapshot-cost.md): why a snapshot stalled ten million renewed leases, and how its encoding left the execution thread.
 - [slow-spells](slow-spells.md): how a slow disk stalled a million requests a second, and why a large state is compressed.
 - [short-paths](short-paths.md): how acquires, releases and expiries came to take half the instructions.
+- [one-credit-window](one-credit-window.md): the frontends' credit, a limit only on floods, and the first attempt, which floods and jitter harmed.
 - [short-answers](short-answers.md): why a `get` of a name with many holders gives only the first few, and needs no new request.
 - [restore-on-all-cores](restore-on-all-cores.md): what a restart with ten million leases waits for, and why replicas take turns at snapshots.
 - [execution-cost](execution-cost.md): what a prefetch costs in a virtual machine, and what did and did not make a request cheaper.
@@ -106,7 +107,6 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [vote-before-sync](vote-before-sync.md): what waiting for the disk costs.
 - [io-uring-and-offload](io-uring-and-offload.md): the doors' system calls.
 - [doors-linger-multicast](doors-linger-multicast.md): threads, batching and copies.
-- [one-credit-window](one-credit-window.md): one credit window in the frontends, which floods and jitter harmed more than the cap on a host.
 
 ## Failures and maintenance
 

@@ -58,6 +58,6 @@ The simulator's fleets count a datagram of over 700 bytes twice, whatever its si
 
 - The first firewall of `small_mtu.py` counted 12,000 packets as too large. Those were trains, which a hook on the way out sees before they are cut up.
 - Two stories passed only by their seeds. One bound is missed at 2 of 12 seeds now, and was at 4 of 12 before: see [that record](bugs/two-bounds-that-one-seed-hid.md). Seed 940003630 no longer meets its known issue, which a story still forces.
-- **`burst-3` got worse, and that is open.** Before, a handover was over 100 ms late at 1 of 6 seeds. It now is at 4 of 6, and at 5 of 6 with the clock that never slows. Calls are slow for a second at the burst's start.
-  The first guess was the sequencer's least window, which is counted in slots and so holds 15% less. But with a window 17% larger, the same five seeds were 0.4 to 0.7 s late. The cause is unknown.
-- **`flood-of-calls` has a miss that its two seeds had hidden.** The other clients' p99 stays over 50 ms at 2 of the first 10 seeds with the old sizes, and at 3 with the new. The first guess was a full network queue, but no machine used over 80% of its budget. The cause is unknown.
+- **`burst-3` got worse.** Before, a handover was over 100 ms late at 1 of 6 seeds. It now is at 4 of 6, and at 5 of 6 with the clock that never slows. Calls are slow for a second at the burst's start.
+  The first guess was the sequencer's least window, which is counted in slots and so holds 15% less. But with a window 17% larger, the same five seeds were 0.4 to 0.7 s late. [The sequencer's network was full](one-credit-window.md#two-old-misses-in-the-simulator).
+- **`flood-of-calls` has a miss that its two seeds had hidden.** The other clients' p99 stays over 50 ms at 2 of the first 10 seeds with the old sizes, and at 3 with the new. The first guess was a full network queue, but no machine used over 80% of its budget. [It was the proxy's core](one-credit-window.md#two-old-misses-in-the-simulator).

@@ -176,6 +176,7 @@ inline SecondReplyExtension second_extension_of(const HeartbeatReply& reply) {
 // It follows the SecondReplyExtension. Releases up to 0.4 send zeros in its place, and ignore it.
 struct ThirdReplyExtension {
   bool wants_compact_forwards = false;
+  Duration hold{};  // See sequencer/hold_time.h. With zero, the frontend may use its whole window.
 };
 
 inline ThirdReplyExtension third_extension_of(const HeartbeatReply& reply) {

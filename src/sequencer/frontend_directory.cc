@@ -243,6 +243,11 @@ std::vector<Allowance> FrontendDirectory::allowances(FrontendId frontend) const 
                                                    : found->second.heartbeat.demands);
 }
 
+Duration FrontendDirectory::round_trip(FrontendId frontend) const {
+  const auto found = entries_.find(frontend);
+  return found == entries_.end() ? 0ns : found->second.round_trip;
+}
+
 // A host's urgent share is for each round trip, so slow disks would cut its rate of renewals. They
 // raise the share instead. Queues must not raise it, or a flood would feed itself. And one host's
 // shares at all the listed frontends together stay within half of what the log has room for.

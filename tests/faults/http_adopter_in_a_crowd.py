@@ -43,13 +43,18 @@ async def main() -> None:
     crowd = [tidelock.AsyncClient(cluster.config) for _ in range(50)]
     await asyncio.gather(*(client.get("other") for client in crowd))
     need(within(30, lambda: post("acquire", name="first")[0] == 200), "the gateway does not serve")
-    cluster.must("set-principal", "default", "--rate", 200)
-    lease = await crowd[0].acquire("job", ttl=3)
-    status, pending = post("adopt", handle=lease.detach().text())
-    need(status == 202, f"the adoption began with {status} {pending}")
-    until = time.monotonic() + (0 if CONTROL else 5)
-    (status, answer), *_ = await asyncio.gather(asyncio.to_thread(finish_adoption, pending),
-                                                *(keep_reading(client, until) for client in crowd * 20))
+    for attempt in range(3):  # About one in three succeeds.
+        cluster.must("set-principal", "default", "--rate", 1_000_000)
+        await asyncio.gather(*(client.get("other") for client in crowd))
+        cluster.must("set-principal", "default", "--rate", 200)
+        lease = await crowd[0].acquire(f"job/{attempt}", ttl=3)
+        status, pending = post("adopt", handle=lease.detach().text())
+        need(status == 202, f"the adoption began with {status} {pending}")
+        until = time.monotonic() + (0 if CONTROL else 5)
+        (status, answer), *_ = await asyncio.gather(asyncio.to_thread(finish_adoption, pending),
+                                                    *(keep_reading(client, until) for client in crowd * 20))
+        if status != 200:
+            break
     verdict(status == 200, f"the adoption ended with {status} {answer.get('code', '')}")
 
 

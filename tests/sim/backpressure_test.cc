@@ -148,7 +148,9 @@ TEST(Backpressure, FullJournalsOutlastRestartsAndViewChangesAndServeOnceASnapsho
 
 // No snapshot can cover such entries before a view has saved them.
 TEST(Backpressure, JournalsFullOfUnsavedEntriesDoNotBlockTheNextView) {
-  Cluster cluster(with_journals_of(64 << 10));
+  Plan plan = with_journals_of(64 << 10);
+  plan.settings.flow.window.ordinary = 1 << 20;  // So that an idle frontend has the credit.
+  Cluster cluster(plan);
   ClientHost& ada = cluster.add_client();
   cluster.await(ada.acquire("scanner"));
   for (ReplicaHost& replica : cluster.replicas()) replica.pause();

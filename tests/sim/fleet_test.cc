@@ -42,24 +42,17 @@ using AtThePeak = testing::TestWithParam<std::size_t>;
 TEST_P(AtThePeak, EveryBoundHolds) {
   const Scenario& scenario = scenarios()[GetParam()];
   FleetReport latest;
-  bool met_known_issue = false;
   for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
     Cluster cluster(peak_plan(scenario, kScaleOfTests, seed));
-    FleetReport report = run_fleet(cluster);
-    // About one seed in four shows this known issue, so it excuses only one.
-    if (scenario.name == "flood-of-calls" && !met_known_issue) {
-      met_known_issue = std::erase_if(report.misses, [](std::string_view miss) {
-                          return miss.starts_with("the fleet is normal again in time");
-                        }) > 0;
-    }
+    const FleetReport report = run_fleet(cluster);
     EXPECT_THAT(report.misses, testing::IsEmpty())
         << "tidelock-fleet " << scenario.name << " --seeds " << seed << " --timeline\n"
         << report.figures;
     if (report.beyond_outages >= latest.beyond_outages) latest = report;
   }
-  // The start of this burst shows another known issue, at most seeds.
-  if (scenario.name == "burst-3" && !latest.keeps_p8a()) {
-    met_known_issue = true;
+  // The start of this burst shows a known issue, at about half of the seeds.
+  const bool met_known_issue = scenario.name == "burst-3" && !latest.keeps_p8a();
+  if (met_known_issue) {
     EXPECT_LE(latest.beyond_outages, 1s) << latest.figures;
   } else if (kTroubles.contains(scenario.name)) {
     EXPECT_LE(latest.beyond_outages, kLateInTrouble) << latest.figures;

@@ -95,7 +95,9 @@ TEST(SlowLeader, StaysWhileEveryReplicaTakesLongOverOneSlot) {
 }
 
 TEST(SlowLeader, StaysThoughItsStateMachinePausesAndFollowersRunFarAhead) {
-  Cluster cluster(logging_reads({.settings = {.min_unanswered_slots = 4096}}));
+  Plan plan{.settings = {.min_unanswered_slots = 4096}};
+  plan.settings.flow.window.ordinary = 1 << 20;  // So that an idle frontend has the credit.
+  Cluster cluster(logging_reads(plan));
   const NoFailover no_failover(cluster);
   ReplicaHost& leader = cluster.leader();
   leader.block_executor(true);

@@ -21,6 +21,38 @@ class Queueing : public Rig {
 
   static auto about(std::size_t count) { return AllOf(Ge(count * 9 / 10), Le(count * 11 / 10)); }
   [[nodiscard]] std::uint64_t refused() const { return frontend->stats(now).refused_overloaded; }
+
+  // Each has one call that costs 1.
+  void add_busy_hosts(std::uint8_t hosts) {
+    for (std::uint8_t i = 0; i < hosts; ++i) {
+      Client runner{static_cast<std::uint8_t>(10 + i)};
+      runner.last_call = {++calls_of_runners_};
+      call(runner);
+    }
+  }
+  // Answers only Ada, who makes that many calls in each round, or else one for each answer.
+  std::size_t adas_share_after(Duration time, std::optional<int> calls_a_round = {}) {
+    std::size_t share = 0;
+    for (const Instant end = now + time; now < end; run_for(2ms)) {
+      share = 0;
+      for (const Forwarded& each : forwarded()) {
+        if (each.connection != ada.caller.connection) continue;
+        answer(each);
+        ++share;
+      }
+      call(ada, calls_a_round.value_or(share), kRenewal);
+    }
+    return share;
+  }
+  void set_hold(Duration hold) {
+    reply->padding = wire::encode(nopaxos::ReplyExtension{}) +
+                     wire::encode(nopaxos::SecondReplyExtension{}) +
+                     wire::encode(nopaxos::ThirdReplyExtension{.hold = hold});
+    run_for(1ms);
+  }
+
+ private:
+  std::uint64_t calls_of_runners_ = 0;
 };
 
 TEST_F(Queueing, HostsTakeTurnsHoweverManyCallsAndConnectionsEachHas) {
@@ -167,12 +199,117 @@ TEST_F(Queueing, AHostHasTheWholeOrdinaryWindowOnceTheOthersAreAnswered) {
 
 TEST_F(Queueing, AHostsShareHoldsAUsualBatchHoweverManyHostsCall) {
   restart({});
-  for (std::uint8_t i = 10; i < 210; ++i) {
-    Client runner{i};
-    call(runner);
-  }
+  reply->busy_hosts = 200;  // At another frontend.
+  run_for(1ms);
   call(ada, 1000, kRenewal);
   EXPECT_EQ(count(forwarded(), ada), 64);
+}
+
+TEST_F(Queueing, AHostMayHaveAsMuchInFlightAsAllTheOthers) {
+  restart({});
+  add_busy_hosts(200);
+  call(ada, 1000, kRenewal);
+  EXPECT_THAT(count(forwarded(), ada), about(200));
+}
+
+TEST_F(Queueing, SeveralLargeHostsAreLimitedOnlyByTheWindow) {
+  restart({});
+  add_busy_hosts(200);
+  call(ada, 1500, kRenewal);
+  call(bob, 1500, kRenewal);
+  EXPECT_EQ(forwarded().size(), 200 + 2 * 1500);
+}
+
+TEST_F(Queueing, AHostThatBoundsItsOpenCallsOutgrowsAllTheOthers) {
+  restart({.abandon_after = 1min});
+  add_busy_hosts(70);
+  call(ada, 2000, kRenewal);
+  EXPECT_THAT(adas_share_after(3100ms), about(8 * 64));
+}
+
+TEST_F(Queueing, AFloodKeepsAnEqualShareUntilItEnds) {
+  restart({.max_backlog = kMaxBacklog, .abandon_after = 1min});
+  add_busy_hosts(200);
+  EXPECT_EQ(adas_share_after(2100ms, 300), 64);
+  EXPECT_THAT(adas_share_after(1100ms), about(200));
+}
+
+TEST_F(Queueing, AFloodGetsOnlyAnswersFromAFrontendThatIsBehind) {
+  restart({.max_backlog = kMaxBacklog});
+  add_busy_hosts(100);
+  forwarded();
+  call(ada, kMaxBacklog, kRenewal);
+  const std::vector<Forwarded> calls = forwarded();
+  EXPECT_THAT(heard(ada), testing::Not(IsEmpty()));
+
+  behind = true;
+  run_for(2ms);
+  call(ada, 100, kRenewal);
+  EXPECT_THAT(heard(ada), IsEmpty());
+  answer(calls.back());
+  EXPECT_THAT(heard(ada), ElementsAre(testing::HasSubstr("answer")));
+}
+
+// As when a load balancer gives every client one address.
+TEST_F(Queueing, AHostThatOverflowsAndHasTheWholeWindowIsAlwaysTold) {
+  restart({.max_backlog = kMaxBacklog});
+  call(ada, kMaxBacklog, kRenewal);
+  heard(ada);
+  behind = true;
+  run_for(2ms);
+  call(ada, 5000, kRenewal);
+  EXPECT_THAT(heard(ada).back(), testing::HasSubstr("overloaded"));
+}
+
+TEST_F(Queueing, TheOrdinaryWindowHoldsWhatIsAnsweredInTheHoldTime) {
+  restart({.abandon_after = 1min});
+  set_hold(10ms);
+  std::deque<Forwarded> open;
+  const auto answer_for_a_second = [&](int each_millisecond) {
+    for (int i = 0; i < 1000; ++i, run_for(1ms)) {
+      call(ada, each_millisecond, kRenewal);
+      for (int j = 0; j < each_millisecond && !open.empty(); ++j, open.pop_front()) {
+        answer(open.front());
+      }
+      std::ranges::copy(forwarded(), std::back_inserter(open));
+    }
+  };
+  call(ada, 5000, kRenewal);
+  answer_for_a_second(200);
+  EXPECT_THAT(open.size(), about(2256));
+  answer_for_a_second(70);
+  EXPECT_THAT(open.size(), about(956));
+
+  urge(bob, 200);
+  EXPECT_EQ(count(forwarded(), bob), 200) << "due renewals have their own room";
+  set_hold(0ms);  // As from release 0.4.
+  EXPECT_EQ(open.size() + forwarded().size(), 4096);
+}
+
+TEST_F(Queueing, ABriefWaitForTheWindowDrawsNoDeferralAndALongOneDoes) {
+  restart({});
+  set_hold(10ms);
+  call(ada, 300, kRenewal);
+  ASSERT_LT(forwarded().size(), 300);
+  call(bob);
+  EXPECT_THAT(heard(bob), IsEmpty());
+  add_busy_hosts(200);
+  for (std::uint8_t i = 220; i < 240; ++i) {
+    Client runner{i};
+    call(runner, 50);
+  }
+  call(bob);
+  EXPECT_THAT(heard(bob), ElementsAre("wait 2"));
+}
+
+TEST_F(Queueing, OneConnectionsBacklogDrawsNoDeferralForAnotherOnItsHost) {
+  restart({});
+  set_hold(10ms);
+  bob.host = ada.host;
+  call(ada, 5000, kRenewal);
+  EXPECT_THAT(heard(ada), testing::Not(IsEmpty()));
+  call(bob);
+  EXPECT_THAT(heard(bob), IsEmpty());
 }
 
 TEST_F(Queueing, ALargeHostKeepsItsRateWhileCallsAreSlow) {
@@ -184,10 +321,7 @@ TEST_F(Queueing, ALargeHostKeepsItsRateWhileCallsAreSlow) {
       run_for(latency);
       for (const Forwarded& each : calls) answer(each);
     }
-    for (std::uint8_t i = 10; i < 210; ++i) {
-      Client runner{i};
-      call(runner);
-    }
+    add_busy_hosts(64);
     call(ada, 1000, kRenewal);
     EXPECT_NEAR(count(forwarded(), ada), share, share / 16.0);
   }
@@ -247,6 +381,50 @@ TEST_F(Queueing, TheBusiestHostIsNamedWithItsRefusedCallsIncluded) {
   ASSERT_EQ(busiest.size(), 2);
   EXPECT_EQ(busiest[0].host, ada.host);
   EXPECT_EQ(busiest[0].rate, 2 * kMaxBacklog);
+}
+
+const Bytes kUpkeep = wire::encode<leases::Request>(leases::Write{{}, {}, {}, leases::HandOff{}});
+
+TEST_F(Queueing, UpkeepPassesTheBacklogsOfItsConnectionAndOfItsPrincipal) {
+  add_busy_hosts(200);
+  call(ada, 1000);
+  serve(1);
+  call(ada, 2, kUpkeep);
+  EXPECT_EQ(std::ranges::count(serve(4), kUpkeep, &Forwarded::body), 2);
+}
+
+TEST_F(Queueing, UpkeepPassesABacklogOverARate) {
+  principals.front().policy.quota.rate = 200;
+  restart({.abandon_after = 1min});
+  call(bob);
+  serve();
+  run_for(300ms);
+  add_busy_hosts(200);
+  call(ada, 1000);
+  serve();
+  call(bob, 1, kUpkeep);
+  run_for(10ms);
+  EXPECT_EQ(count(serve(), bob), 1);
+}
+
+TEST_F(Queueing, AFloodOfUpkeepLeavesHalfOfTheTurnsAndDelaysNoOtherUpkeep) {
+  add_busy_hosts(200);
+  call(bob, 1000);
+  serve(1);
+  call(ada, 2000, kUpkeep);
+  EXPECT_THAT(count(serve(400), ada), about(200));
+  call(bob, 1, kUpkeep);
+  const std::vector<Forwarded> next = serve(4 * kOneAtATime.turn);
+  EXPECT_TRUE(std::ranges::any_of(next, [&](const Forwarded& each) {
+    return each.connection == bob.caller.connection && each.body == kUpkeep;
+  }));
+}
+
+TEST_F(Queueing, UpkeepKeepsItsPlaceWhenThereIsNoBacklog) {
+  restart({});
+  call(ada, 2);
+  call(ada, 1, kUpkeep);
+  EXPECT_THAT(forwarded_ids(), ElementsAre(1, 2, 3));
 }
 
 TEST(Flows, AFloodOfNewConnectionsTakesBoundedMemory) {

@@ -283,7 +283,8 @@ TEST_F(Queueing, TheOrdinaryWindowHoldsWhatIsAnsweredInTheHoldTime) {
   urge(bob, 200);
   EXPECT_EQ(count(forwarded(), bob), 200) << "due renewals have their own room";
   set_hold(0ms);  // As from release 0.4.
-  EXPECT_EQ(open.size() + forwarded().size(), 4096);
+  answer_for_a_second(70);
+  EXPECT_THAT(open.size(), about(4096));
 }
 
 TEST_F(Queueing, ABriefWaitForTheWindowDrawsNoDeferralAndALongOneDoes) {

@@ -73,6 +73,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [slow-spells](slow-spells.md): how a slow disk stalled a million requests a second, and why a large state is compressed.
 - [yielding-to-the-voters](yielding-to-the-voters.md): what a lost zone's slow seconds consist of, and which background work gives way.
 - [short-paths](short-paths.md): how acquires, releases and expiries came to take half the instructions.
+- [one-credit-window](one-credit-window.md): the frontends' credit, a limit only on floods, and the first attempt, which floods and jitter harmed.
 - [short-answers](short-answers.md): why a `get` of a name with many holders gives only the first few, and needs no new request.
 - [restore-on-all-cores](restore-on-all-cores.md): what a restart with ten million leases waits for, and why replicas take turns at snapshots.
 - [execution-cost](execution-cost.md): what a prefetch costs in a virtual machine, and what did and did not make a request cheaper.
@@ -108,7 +109,6 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [vote-before-sync](vote-before-sync.md): what waiting for the disk costs.
 - [io-uring-and-offload](io-uring-and-offload.md): the doors' system calls.
 - [doors-linger-multicast](doors-linger-multicast.md): threads, batching and copies.
-- [one-credit-window](one-credit-window.md): one credit window in the frontends, which floods and jitter harmed more than the cap on a host.
 
 ## Failures and maintenance
 

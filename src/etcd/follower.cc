@@ -90,6 +90,7 @@ void Follower::ask_for_revision() {
 }
 
 Instant Follower::fill_gap(Instant now) {
+  if (space_.floor == Revision{}) return kNever;  // Not yet described.
   const Revision reached = mirror_.revision();
   if (reached >= space_.revision && reached != Revision{}) loads_ = 0;
   if (reached >= space_.revision || fetching_ > 0) return kNever;

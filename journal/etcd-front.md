@@ -34,6 +34,14 @@ A cancelled `Lock` must delete its key, but a retry with the same lease shares t
 3. Never withdrawing a shared key is safe, but two cancelled calls then block the line for as long as the lease lives.
 4. **Chosen:** rule 2, and a call that did not create the key also guards on the contender before it. While that one is there, no call can have won.
 
+## Starting
+
+The promise check found two wrong answers in a front's first moments, and both are mended.
+
+- A front served serializable reads as soon as it had loaded the space at its floor, which can be days old. Now it first catches up.
+- An answer about a lease could name the space's revision before the front knew the floor. The front then fetched the changes after revision zero, which means "from now on", and took an empty mirror for the present one.
+  It denied keys that existed, and granted a lock that was held. Now nothing is fetched until the space has been described, and a mirror that was never loaded cannot advance.
+
 ## Threads
 
 One core thread owns all state, and is the thread of the client that reads, so a barrier crosses no thread. Event loops do TLS, HTTP/2 and protobuf. Eight more clients write, since a client has one batch out at a time.

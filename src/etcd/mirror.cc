@@ -13,6 +13,7 @@ void Mirror::load(std::span<const leases::Record> records, Revision at) {
 }
 
 void Mirror::advance(std::span<const Row> changes, Revision through) {
+  check(revision_ != Revision{}, "a mirror is loaded before it advances");
   std::uint32_t place = 0;
   for (const Row& change : changes) {
     if (change.revision > revision_) add(change, ++place);

@@ -170,9 +170,9 @@ func (l *load) awaitProgress(t *testing.T) {
 }
 
 type clusterStatus struct {
-	Healthy              bool
-	Leader, Sequencer    int
-	Replicas, Sequencers []struct{ Pid int }
+	Healthy                           bool
+	Leader, Sequencer                 int
+	Replicas, Sequencers, Controllers []struct{ Pid int }
 }
 
 func (c *cluster) awaitHealth() (status clusterStatus) {
@@ -200,6 +200,37 @@ func pause(t *testing.T, pid int) {
 			return err == nil && !strings.Contains(string(stat), ") T ")
 		})
 	})
+}
+
+// A revocation's answer names the space's revision, and may be the first answer that a front gets.
+func TestAFrontThatStartsInAnOutageHasEveryKey(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	client := connect(t, c.Etcd)
+	must(client.Put(ctx, "old", "value"))
+	for range 8 { // One start in ten meets that order.
+		var leases []clientv3.LeaseID
+		for range 16 {
+			leases = append(leases, must(client.Grant(ctx, 600)).ID)
+		}
+		status := c.awaitHealth()
+		servers := append(status.Controllers, status.Sequencers...) // A controller would restart its sequencer.
+		for _, each := range servers {
+			pause(t, each.Pid)
+		}
+		late := connect(t, c.startFront("--timeout", "60s").url)
+		var callers sync.WaitGroup
+		for i, lease := range leases {
+			if i == len(leases)/2 {
+				for _, each := range servers {
+					signal(each.Pid, syscall.SIGCONT)
+				}
+			}
+			callers.Go(func() { must(late.Revoke(ctx, lease)) })
+			time.Sleep(20 * time.Millisecond)
+		}
+		callers.Wait()
+		expect(t, "old keys", count(ctx, late, "old"), 1)
+	}
 }
 
 // All the puts up to the one of "end".

@@ -299,3 +299,35 @@ The reader also ran all the client's tests with room for only each client's own 
 | `spares.py can-roll-back`; the trials' `oldClientIsTold`; `keep_alives_begin` | Gone with 0.3.0's note, 0.2.0's clients and version 1. |
 | `burst-3` must hand over in time | Stricter, but only by the luck of its two seeds: seed 3 is late. Likewise `slow-standby` passes, though 9 of 16 seeds are late. Two new stories force that bug, each with a control. |
 | the tests of flow control, and of the load generator | The credit window was undone, and left those tests as they were. The generator's tests only grew. |
+
+## The changes after 6f2bc042
+
+An independent reader, who wrote none of these, read each hunk that changes or deletes a check, and did not run the simulator.
+
+### Weaker
+
+| change | verdict |
+|---|---|
+| `LeaseTime.RunsThoughOneLargeCall…` allows 3 s beyond the outages and 10 s in all, where it allowed 5 s | It fits P8a, which counts only time in which calls get through, and P5d forbids a clock that runs in those outages. But **0.4.0 passed the old bound,** so waiters are worse off. The cluster causes the outages itself, by needless elections, and the excuse grows with them: only the 10 s bounds those. Before `finalize` the same story is now a known issue. |
+| `InTrouble…/large_stamps_lost` allows 6.5 s, and not 5 | The same cause. The excuse is a fixed 1.5 s. By its author's measurement the outages last longer, so the test is still stricter than P8a. |
+| `…BeforeFinalizeToo/all_stranded` expects holders to be lost after 50 s | Justified. They reach no frontend, so they are outside A5, and 0.4.0 also waited for 30 s. leases.md says so. A new story of 25 s loses none, and version 4 still loses none in 50 s. Nothing pins the limit between 25 and 50 s from the holders' side. |
+| `Doubting.OnlyRepeatedStalls…` wants 200 ms of doubt, and not 290 | Justified: a searching client tries that often. The margin for its round trip went from 100 ms to 10. Two new stories of a flapping link lose no holder, but neither has distant clients. |
+| P5d's invariant also excuses a slow write of the journal's next file | Slightly weaker than its first strict form, and far stricter than the 2 s that it allowed in every outage. It excuses an outage whenever any one disk was slow, though a quorum of others was not. |
+| `BehindABacklog.OverARateAdoptersNeverRank…` runs for 29 s, and not 25 | Its count of 800 calls only shows that all have polled. The check that none is urgent now has longer to fail. |
+| `SlowLeader.StaysThoughItsStateMachinePauses…` and `Backpressure.JournalsFullOfUnsaved…` raise `frontend_window` | Their checks are the same, and the default credit no longer lets an idle frontend build those states. So they now test a tuned cluster. |
+| `Queueing.AHostsShareHolds…` and `ALargeHostKeepsItsRate…` have other neighbours | The rule changed: a host may have as much in flight as all others together. New tests pin that, and hold a flood to the old share. |
+| the simulator's check of tokens passes over zeros in a `GrantedAll` | Needed for a count. It would also pass over a zero in a plain `acquire_all`. |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| `slow-standby`, `burst-3` and `flood-of-calls` have no excuse | Stricter, but `slow-standby` passes by its two seeds: 10 of 16 are late, which is a known issue. |
+| the known issues of `syncs_of_1_s`, cut-off replicas, dead proxies before `finalize`, three `BehindABacklog` stories and `loss-beside-a-removed-replica` must now hold | Stricter. |
+| `ProxyOutage.AWaiterWhoseProxyIsCutOff…`, `http_adopter_in_a_crowd.py` | Stricter. Each old case began to pass, at least at times, so more cases show the bug that remains. |
+| `Waiting.AWaiterIsReminded…`, the model, `LeaseTime.FromVersion4WaitsTwoSeconds…`, `HealthRules.ForALeaderAboutItsSequencer` | As strict, for a new rule. Each has a new case for the old situation. |
+| `Bounds.GetCountsAllSharers…`, a new space's `earliest`, the replay in `scenarios.txt` | As strict: each is still one exact value. |
+| `MembersAfterALoss.ASilentReplica…` is deleted | Its function is gone. Two cases of `repairs.py` check the same on real processes, with fewer conditions. |
+| `ClusterRecords.AnAcceptedLossFromARunningLeader…` | Stricter: the record must have the old value, where a file had to. |
+| `OverloadedGroup.CompletesABurst…` sends a `SetValue`; Go's `TestAnAdoptersPollLeadsABacklog` an `Acquire` | As strict. Their old requests now pass a backlog, so they no longer made the case. |
+| workloads, the ledger and the fuzzer draw anchors and counts; five mutants are ported | As strict. Fixed seeds now take other courses, so one that once showed a bug may no longer reach it. |

@@ -503,3 +503,35 @@ All ran again at 716aaa87, after the last change to the servers' behaviour, on a
 - `LeaseTime.ManyCrashesOfAnIdle…` passes because an outage now counts from the last saved tick. The time that it measures has not changed.
 
 `AtThePeak/power_cut` missed its 12 s by 0.07 s before compact Forwards moved its draws, and seed 800 missed a bound by 50 ms before smaller datagrams did. Both pass now, and neither was traced.
+
+## Anchors, credit and the cheaper router
+
+A tester who wrote none of it read the changes after 6f2bc042, and ran them on one overloaded machine. So these runs judge answers, and no timing.
+They ran on three trial merges of the work in progress. Only the later two had the credit, the etcd front and the gangs' notices, and the sanitizer ran on the first.
+
+**Reading found two wrong answers,** before either reached a release. Each is fixed, with a test.
+
+| what went wrong | the missing rule |
+|---|---|
+| A cancelled `Lock` of the etcd front could delete the key with which its retry held the lock, if its own put had come second. | A call that shares a key withdraws it only while a predecessor exists. |
+| The gateway's `keep-alive` kept a handle that an adoption had spent. | A seat has no secret, and the cluster tells holders apart by their clients, which a gateway pools. So a token has one seat. |
+
+**The runs found none.** A plan preloads up to 80,000 leases, and kills, pauses, cuts off or empties servers. Meanwhile clients of Python, Go, HTTP and two etcd fronts record their calls.
+They use gangs, counts, preemption, shared names, records and anchors, and some waiters are paused so that they confirm late. The first four plans had no etcd front and no gateway's keep-alives.
+
+| run | times | recorded | result |
+|---|---|---|---|
+| mixed faults; also at `max_leases`, or as the lanes begin | 4 | 820,000 events | held |
+| faults half way through a roll from 0.4.0, and after `finalize` | 3 | over 660,000 | held |
+| `accept-loss` from a leader that still runs, and then `restore` | 3 | over 340,000 | held. In two, the file had 7 and 32 commits, and the records had none that was sent after the loss. |
+| the bench at 107,000 a second over 0.5 and 2 million leases, with watchers and seven faults | 2 | 16.7 million records | no violation and no lease lost, over 26 snapshots. The `lanes` threads ran for 11 and 13 s. |
+| ThreadSanitizer: the 12 tests of `lanes_test` that have threads, and real replicas with 300,000 leases | 2 clusters | | no report |
+
+`lanes_test` has tables too small for the encoder's thread, so **no test runs that thread beside the lanes' threads under ThreadSanitizer.** Here the real replicas did, and so did three of those tests, with a patch that always starts the thread and takes one piece in each pause.
+
+Six runs failed at first. All were traced, and none to the product:
+
+- In two plans, a worker passed a value of the wrong type, and never began. In two more, the checker did not know that worker's limit of 100 holders.
+- One of those also had seven gets from before its watcher's first list, which the checker cannot judge.
+- After one accepted loss, the records matched no state that the watcher had seen. They were exactly its last state and five confirmed commits that it had yet to poll. In that plan a paused worker also died of a SIGHUP, at about the time that the shell which had started the plan exited.
+- The first sanitized cluster could not carry its load. Its watcher of all names ended 97 s behind, so the bench reported 97,620 missed changes, which fits the number that it had yet to read. At a quarter of that rate, and with one fault in place of seven, none was missed.

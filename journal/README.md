@@ -16,6 +16,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [failure-detector](failure-detector.md): seven rules and one end-to-end signal, in place of ten patches.
 - [measured-timeouts](measured-timeouts.md): timeouts that follow round trips, and one kind of backoff.
 - [known-issues-by-cause](known-issues-by-cause.md): frontends say when calls keep being lost, and other mends that new formats allow.
+- [waiters-are-told](waiters-are-told.md): notices for gangs, turns that outlast a pause, and one state machine for standing in line.
 - [doubt-and-rivals](doubt-and-rivals.md): the clock never slows, and an overdue lease yields to a rival that is heard.
 - [one-rule-for-lease-time](one-rule-for-lease-time.md): a grace and frontends that log their listening, against the slowdown.
 - [needless-failovers](needless-failovers.md): starved and replaying leaders, the order of standing, and the special cases that stayed.
@@ -70,7 +71,9 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [replica-cost](replica-cost.md): what an operation costs a replica, and what limits one group.
 - [snapshot-cost](snapshot-cost.md): why a snapshot stalled ten million renewed leases, and how its encoding left the execution thread.
 - [slow-spells](slow-spells.md): how a slow disk stalled a million requests a second, and why a large state is compressed.
+- [yielding-to-the-voters](yielding-to-the-voters.md): what a lost zone's slow seconds consist of, and which background work gives way.
 - [short-paths](short-paths.md): how acquires, releases and expiries came to take half the instructions.
+- [one-credit-window](one-credit-window.md): the frontends' credit, a limit only on floods, and the first attempt, which floods and jitter harmed.
 - [short-answers](short-answers.md): why a `get` of a name with many holders gives only the first few, and needs no new request.
 - [restore-on-all-cores](restore-on-all-cores.md): what a restart with ten million leases waits for, and why replicas take turns at snapshots.
 - [execution-cost](execution-cost.md): what a prefetch costs in a virtual machine, and what did and did not make a request cheaper.
@@ -106,7 +109,6 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [vote-before-sync](vote-before-sync.md): what waiting for the disk costs.
 - [io-uring-and-offload](io-uring-and-offload.md): the doors' system calls.
 - [doors-linger-multicast](doors-linger-multicast.md): threads, batching and copies.
-- [one-credit-window](one-credit-window.md): one credit window in the frontends, which floods and jitter harmed more than the cap on a host.
 
 ## Failures and maintenance
 

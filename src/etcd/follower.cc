@@ -90,6 +90,7 @@ void Follower::ask_for_revision() {
 }
 
 Instant Follower::fill_gap(Instant now) {
+  if (space_.floor == Revision{}) return kNever;  // Not yet described.
   const Revision reached = mirror_.revision();
   if (reached >= space_.revision && reached != Revision{}) loads_ = 0;
   if (reached >= space_.revision || fetching_ > 0) return kNever;
@@ -106,6 +107,7 @@ Instant Follower::fill_gap(Instant now) {
 // the history as the last.
 void Follower::load() {
   const std::uint64_t history = lead(space_.revision, space_.floor) >> std::min(loads_++, 63U);
+  loaded_at_ = space_.revision;
   ++fetching_;
   client::list_records(api::record_port(cluster_.reader()),
                        {cluster_.space(), all_keys(), {space_.revision.value - history}}, 0,

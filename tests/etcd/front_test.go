@@ -105,6 +105,16 @@ func TestANewFrontHasTheHistoryAndASlowWatcherMissesNothing(t *testing.T) {
 	fill(ctx, client, 6000, func(i int) string { return fmt.Sprint("k/", i%50) }, strings.Repeat("v", 1500))
 
 	late := connect(t, c.startFront().url)
+	var readers sync.WaitGroup
+	for i := range 50 { // While it loads, it shows no old state.
+		readers.Go(func() {
+			time.Sleep(time.Duration(i) * 2 * time.Millisecond)
+			if got := must(late.Get(ctx, "k/1", clientv3.WithSerializable())); len(got.Kvs) == 0 || got.Kvs[0].Version != 120 {
+				t.Errorf("a serializable read gave the revision %d", got.Header.Revision)
+			}
+		})
+	}
+	readers.Wait()
 	expect(t, "an old value", string(must(late.Get(ctx, "k/0", clientv3.WithRev(first))).Kvs[0].Value), "first")
 	stream := must(pb.NewWatchClient(late.ActiveConnection()).Watch(ctx))
 	check(stream.Send(creation(&pb.WatchCreateRequest{Key: []byte("k/"), RangeEnd: []byte("k0"), StartRevision: first, PrevKv: true})))
@@ -138,7 +148,7 @@ func TestAFrontThatTheFloorHasPassedLoadsAgainAndSaysSo(t *testing.T) {
 	must(client.Put(ctx, "gone", ""))
 	watch := client.Watch(ctx, "gone", clientv3.WithCreatedNotify())
 	<-watch
-	signal(f.Process.Pid, syscall.SIGSTOP)
+	pause(t, f.Process.Pid)
 	must(other.Delete(ctx, "gone"))
 	churn := func() { fill(ctx, other, 3000, func(i int) string { return fmt.Sprint("k/", i%100) }, "") }
 	churn()
@@ -174,7 +184,7 @@ func TestAFrontWithNoClusterRefusesAndThenRecovers(t *testing.T) {
 	})
 	defer resume()
 	for _, replica := range replicas {
-		signal(replica.Pid, syscall.SIGSTOP)
+		pause(t, replica.Pid)
 	}
 	ended := <-strict
 	expectError(t, rpctypes.ErrNoLeader)(nil, ended.Err())
@@ -259,7 +269,7 @@ func TestTheLockServiceWithdrawsNoKeyThatAnotherCallHolds(t *testing.T) {
 		brief, cancel := context.WithCancel(ctx)
 		go lpb.NewLockClient(delayed.ActiveConnection()).Lock(brief, request)
 		eventually(t, "the first try joined", func() bool { return version() == 2 })
-		signal(slow.Process.Pid, syscall.SIGSTOP)
+		pause(t, slow.Process.Pid)
 		cancel()
 		must(service.Unlock(ctx, &lpb.UnlockRequest{Key: ahead.Key}))
 		retry.Wait()

@@ -59,6 +59,54 @@ TEST(LargeState, AModerateLoadGetsASnapshotWithinFortySecondsAndThenEveryThirtyI
   for (std::size_t i = 1; i < seconds.size(); ++i) EXPECT_NEAR(seconds[i] - seconds[i - 1], 6, 1);
 }
 
+Plan with_every_state_large() {
+  Plan plan{.settings = {.snapshot_after_bytes = 32 << 10}};
+  plan.layout.usual_snapshot_bytes = 1;
+  return plan;
+}
+
+bool yields(const ReplicaHost& host) { return host.replica().execution_may_yield(); }
+
+// Its restore never ends, as if it were starved.
+ReplicaHost& restart_a_follower(Cluster& cluster) {
+  hold_many_leases(cluster);
+  cluster.run_for(1s);
+  ReplicaHost& laggard = cluster.follower(3);
+  laggard.crash();
+  laggard.block_executor(true);
+  laggard.start();
+  cluster.run_for(2s);
+  return laggard;
+}
+
+TEST(LargeState, ARestoreYieldsWhileTheOthersServeButNotForEver) {
+  Cluster cluster(with_every_state_large());
+  const ReplicaHost& laggard = restart_a_follower(cluster);
+  ASSERT_TRUE(laggard.status().rebuilding);
+  EXPECT_TRUE(yields(laggard));
+  EXPECT_EQ(std::ranges::count_if(cluster.replicas(), yields), 1);
+  cluster.run_for(nopaxos::Leeway::kLasts);
+  EXPECT_FALSE(yields(laggard));
+}
+
+TEST(LargeState, ARestoreStopsYieldingWhenTheGroupStopsServing) {
+  Cluster cluster(with_every_state_large());
+  const ReplicaHost& laggard = restart_a_follower(cluster);
+  ASSERT_TRUE(yields(laggard));
+  cluster.follower(0).crash();
+  cluster.follower(1).crash();
+  cluster.leader().crash();
+  cluster.run_for(2 * nopaxos::Settings().failure_timeout);
+  EXPECT_FALSE(yields(laggard));
+}
+
+TEST(LargeState, TheRestoreOfASmallStateNeverYields) {
+  Cluster cluster({.settings = {.snapshot_after_bytes = 32 << 10}});
+  const ReplicaHost& laggard = restart_a_follower(cluster);
+  ASSERT_TRUE(laggard.status().rebuilding);
+  EXPECT_FALSE(yields(laggard));
+}
+
 TEST(LargeState, ALaggardGetsEntriesThatAreOnlyOnItsPeersDisks) {
   Cluster cluster(with_no_log_in_memory());
   ReplicaHost& laggard = cluster.follower(3);

@@ -316,6 +316,7 @@ An independent reader, who wrote none of these, read each hunk that changes or d
 | `BehindABacklog.OverARateAdoptersNeverRank…` runs for 29 s, and not 25 | Its count of 800 calls only shows that all have polled. The check that none is urgent now has longer to fail. |
 | `SlowLeader.StaysThoughItsStateMachinePauses…` and `Backpressure.JournalsFullOfUnsaved…` raise `frontend_window` | Their checks are the same, and the default credit no longer lets an idle frontend build those states. So they now test a tuned cluster. |
 | `Queueing.AHostsShareHolds…` and `ALargeHostKeepsItsRate…` have other neighbours | The rule changed: a host may have as much in flight as all others together. New tests pin that, and hold a flood to the old share. |
+| `Sweep.TheSeedWhoseSequencerNeedsAVerySlowDisk…` no longer expects its seed to fail | Justified: a story forces that known issue. Any other violation still fails, but the seed may now have a slow call of any cause, and nobody is told when it stops having one. |
 | the simulator's check of tokens passes over zeros in a `GrantedAll` | Needed for a count. It would also pass over a zero in a plain `acquire_all`. |
 
 ### As strict, or stricter
@@ -325,9 +326,10 @@ An independent reader, who wrote none of these, read each hunk that changes or d
 | `slow-standby`, `burst-3` and `flood-of-calls` have no excuse | Stricter, but `slow-standby` passes by its two seeds: 10 of 16 are late, which is a known issue. |
 | the known issues of `syncs_of_1_s`, cut-off replicas, dead proxies before `finalize`, three `BehindABacklog` stories and `loss-beside-a-removed-replica` must now hold | Stricter. |
 | `ProxyOutage.AWaiterWhoseProxyIsCutOff…`, `http_adopter_in_a_crowd.py` | Stricter. Each old case began to pass, at least at times, so more cases show the bug that remains. |
-| `Waiting.AWaiterIsReminded…`, the model, `LeaseTime.FromVersion4WaitsTwoSeconds…`, `HealthRules.ForALeaderAboutItsSequencer` | As strict, for a new rule. Each has a new case for the old situation. |
+| `Waiting.AWaiterIsReminded…`, the model, `LeaseTime.FromVersion4WaitsTwoSeconds…` | As strict, for a new rule. Each has a new case for the old situation. |
 | `Bounds.GetCountsAllSharers…`, a new space's `earliest`, the replay in `scenarios.txt` | As strict: each is still one exact value. |
 | `MembersAfterALoss.ASilentReplica…` is deleted | Its function is gone. Two cases of `repairs.py` check the same on real processes, with fewer conditions. |
 | `ClusterRecords.AnAcceptedLossFromARunningLeader…` | Stricter: the record must have the old value, where a file had to. |
 | `OverloadedGroup.CompletesABurst…` sends a `SetValue`; Go's `TestAnAdoptersPollLeadsABacklog` an `Acquire` | As strict. Their old requests now pass a backlog, so they no longer made the case. |
+| the etcd front's tests wait until a paused process has stopped | As strict. `TestTheLockServiceWithdrawsNoKey…` had failed twice in 22 runs with an expired session. That is the safe outcome when the front withdraws while a predecessor exists. |
 | workloads, the ledger and the fuzzer draw anchors and counts; five mutants are ported | As strict. Fixed seeds now take other courses, so one that once showed a bug may no longer reach it. |

@@ -536,7 +536,7 @@ Six runs failed at first. All were traced, and none to the product:
 - After one accepted loss, the records matched no state that the watcher had seen. They were exactly its last state and five confirmed commits that it had yet to poll. In that plan a paused worker also died of a SIGHUP, at about the time that the shell which had started the plan exited.
 - The first sanitized cluster could not carry its load. Its watcher of all names ended 97 s behind, so the bench reported 97,620 missed changes, which fits the number that it had yet to read. At a quarter of that rate, and with one fault in place of seven, none was missed.
 
-**At c8717039,** the three plans of mixed faults, a roll and both losses held again, over 850,000 events. The bench found no violation and no lost lease in 9.5 million records, with eight faults and a burst of four times one population's rate.
+**At c8717039,** the three plans of mixed faults, a roll and both losses held again, in 846,000 events. The bench found no violation and no lost lease in 9.5 million records, with eight faults and a burst of four times one population's rate.
 
-In that run 88,000 calls of the burst waited until they timed out as not executed, while fresh calls took 15 ms. With a larger burst and no fault, 134,000 did, and 83,000 under the earlier generator, in one run each.
+In that run 88,000 calls of the burst waited until they timed out as not executed, while the median call took 15 ms. With a larger burst and no fault, 134,000 did, and 83,000 under the earlier generator, in one run each.
 After the burst the cluster served less than half of what it had served during it. So the generator's backlog drains far more slowly than it could, at least on a machine with five times as many threads at work as cores. That was not traced.

@@ -22,6 +22,7 @@ void crash_briefly(FleetRun& run) {
   const Duration length = run.random().between(300ms, 3s);
   allow_an_outage(run, length);
   run.allow().timeouts = false;
+  const TrueTime began = cluster.world().now();
   const bool everything = run.random().chance(0.5);
   // Restarted replicas tell a restarted sequencer nothing until they have a leader.
   run.allow().views = everything ? 2 : 1;
@@ -33,6 +34,9 @@ void crash_briefly(FleetRun& run) {
   cluster.heal();
   // The replicas execute their logs again, and then the calls that piled up.
   run.expect_normal_within(kAfterAFault + kAfterOverload + length);
+  // The outage lasts until a replica has executed its log again, which can take most of a second.
+  const Duration outage = run.fleet().tally().outage(began, cluster.world().now());
+  run.allow().passing_on = std::max<Duration>(run.allow().passing_on, outage + 1500ms);
 }
 
 template <int Seconds>

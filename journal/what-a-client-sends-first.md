@@ -32,10 +32,10 @@ So the rule earns its place, and the variants only trade time for timeouts.
 **Fresh calls first, in every overload, was not built for the libraries.** This is reasoned, and not measured. Most callers wait for one answer before they ask again: threads, goroutines and a gateway's connections.
 Each answered caller comes back as fresh and takes the free place, so the others starve. With 3,000 callers at 1,000 calls a second, every call takes 3 s in order, and most of the waiting ones would time out with fresh calls first.
 
-## Shared connections
+## Shared connections: tried, and not kept
 
-Only the bench puts many identities on one connection, so **this section changes its figures and nothing for users.** Its arrivals do not wait for answers, which is where fresh calls first is right.
-A backlog that was close to timing out used to get half of a full window, and at last all of it. That kept fresh calls slow long after a burst. It now gets what is left, and one call in eight.
+Only the bench puts many identities on one connection, so this would have changed nothing for users. Its arrivals do not wait for answers, which is where fresh calls first is right.
+A backlog that is close to timing out gets half of a full window, and at last all of it. In f8b449c4 it gets only what is left, and one call in eight. That won in the simulator, and lost with real processes.
 
 A throwaway story in the simulator had 44,000 clients on two sockets, and a group that executes 71,000 requests a second. In the bursts, 84% of the calls are renewals, which merge while they wait.
 The figures are slow seconds, from one seed. Every call completed, but for 0.11% in the last row.
@@ -44,7 +44,19 @@ The figures are slow seconds, from one seed. Every call completed, but for 0.11%
 |---|---|---|---|
 | before | 5.7 | 7.9 | 4.7 |
 | no share for late calls | 5.7 | 6.7 | 4.3 |
-| **that, fresh for 10 ms in place of 100, and a window of 15 ms in place of 25** | **5.3** | **5.8** | **4.2** |
+| f8b449c4: that, fresh for 10 ms in place of 100, and a window of 15 ms in place of 25 | 5.3 | 5.8 | 4.2 |
 | fresh for 3 ms, a window of 12 ms, and no share at all for a backlog | 5.5 | | |
+
+The real runs had 32 cores, and the frontends' credit of 645e674a. `region-burst` was cut to 13 s with 500,000 leases preloaded, and `region-herd` to 30 s. These are all the runs that the host left usable, or nearly so.
+
+| | the host took | slow, s | never completed |
+|---|---|---|---|
+| `region-burst`, **the kept rule** | 0.1%; 6.0% | **5.5**; 10.4 | none; none |
+| the same, f8b449c4 | 0.6%; 8.4% | 6.6; 12.7 | none; 2.6% |
+| `region-herd`, f8b449c4 only | 0.9% | 6.2 | 0.04% |
+| `narrow-outage`, cut to 12 s; it shares no connection | 4.8% | 12 | 18% |
+
+Why the simulator misled was not traced. It charges a client nothing for setting a request aside, and the generator was 170 to 210 ms late in the quiet bursts.
+After `narrow-outage`'s end, p50 was 12 ms from the third second on, and p99 stayed at 25 to 42 ms until the backlog had timed out.
 
 **A wrong guess.** The story's first runs never recovered under any rule, which looked like a fault of the window. Its principal was over its rate.

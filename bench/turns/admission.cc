@@ -6,12 +6,16 @@ namespace tidelock::bench {
 namespace {
 
 // A window holds at least this much time, so that it rides out the servers' hiccups.
-constexpr Duration kLeastPeriod = 15ms;
+constexpr Duration kLeastPeriod = 25ms;
 // A client that has been in line for longer steps aside, so a backlog never delays new requests by
 // more than this.
-constexpr Duration kFreshInLine = 10ms;
+constexpr Duration kFreshInLine = 100ms;
 // Stale requests get one call for this many answers, whatever else waits.
 constexpr std::int64_t kAnswersPerStaleCall = 8;
+// A timeout is worse than a slow call. So requests with little time left get half of a full window,
+// and at the last they may fill it.
+constexpr Duration kLittleTime = 2500ms;
+constexpr std::int64_t kAnswersPerLateCall = 2;
 constexpr Duration kSpanOfAStaleLine = 250ms;
 // Capacity is spare while calls take no longer than twice the shortest write, plus this.
 constexpr Duration kSpareQueue = 3ms;
@@ -80,14 +84,16 @@ bool Admission::give_stale_turn(const std::uint32_t& open, Instant now) {
   auto first = stale_lines_.begin();
   while (first != stale_lines_.end() && first->second.empty()) first = stale_lines_.erase(first);
   if (first == stale_lines_.end()) return false;
-  const bool is_owed = stale_credit_ >= kAnswersPerStaleCall;
-  if (!is_owed && (has_line() || open >= stale_window())) return false;
+  const Duration left = first->first - now;
+  const bool gets_half = left < kLittleTime && urgent_line_.empty() && !fresh_line_.empty();
+  const std::int64_t price = gets_half ? kAnswersPerLateCall : kAnswersPerStaleCall;
+  const bool is_owed = stale_credit_ >= price;
+  if (!is_owed && (has_line() || (left > kLittleTime / 2 && open >= stale_window()))) return false;
   const std::int64_t open_before = open;
   Applicant& applicant = first_of(first->second);
   enter_stale_line(applicant, applicant.step_forward());
   give_turn(applicant, Priority::kOrdinary, now);
-  const std::int64_t calls = std::max<std::int64_t>(open - open_before, 1);
-  if (is_owed) stale_credit_ -= kAnswersPerStaleCall * calls;
+  if (is_owed) stale_credit_ -= price * std::max<std::int64_t>(open - open_before, 1);
   return true;
 }
 

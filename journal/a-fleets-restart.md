@@ -19,7 +19,17 @@ Above 20,000 a second the whole burst is then shorter than 100 ms, so each hello
 
 ## The workload
 
-`fleet-restart` kills 300,000 runners that have a socket each, and has them all claim a name at one instant. Each shakes hands, registers and acquires, at six proxies with 1% loss, beside holders of 3 s.
+`fleet-restart` kills 150,000 runners that have a socket each, and has them all claim a name at one instant. Each shakes hands, registers and acquires, at six proxies with 1% loss, beside holders of 3 s.
 The generator opens the sockets and makes the keys while the runners are down, since real runners do that on their own machines.
 
-The first timed runs were lost: the host took 17 to 55% of the machine's time, and the one run of this workload gave no report.
+**The target, 100,000 clients a second, was missed, and no run yet shows that the thread shortens a restart.**
+
+One run of 300,000 runners finished on a quiet machine of 32 cores, with the frontends' credit of 645e674a. The last runner had its answer after 7.05 s, which is 43,000 a second. Every call completed, and no belief lapsed.
+The generator began its calls up to 4.5 s late, so it was the limit for most of that time. The run had 18 datagrams and 255 µs of the servers' CPU for each operation, of which nine in ten were runners' starts.
+That is about 20 datagrams and 0.28 ms for a client with its own socket. Four datagrams would do, and we take the rest for a late generator's retries.
+
+- **Three more such runs, one of them with a million runners, gave no report.** Sockets on many addresses had taken every ephemeral port, so the bench could not bind one for itself. That included the only run with welcomes sealed in place. The workload now has 150,000.
+- **An earlier set was lost** to a host that took 17 to 55% of the machine's time.
+- **A busy machine could not tell the two apart.** With 60,000 runners, one proxy and a load average of 130, the calls that timed out were 2,041 and 13,689 with welcomes in place, and 7,271 and none with the thread.
+
+Next, give the generator's sockets ports outside the ephemeral range, and make its starts cheaper.

@@ -164,13 +164,26 @@ TEST_F(Resending, ABusyConnectionRepairsALossInLessThanACallsTime) {
   EXPECT_LT(figures.for_each_call(figures.copies), 1.1);
 }
 
+struct LoneClients : Resending {
+  explicit LoneClients(std::uint64_t seed) : Resending({}, {.group = {5}}, seed) {
+    connect(1000, 1, 10'000);
+    offer_for(2s);
+    finish();
+    figures.print("a socket for each client");
+  }
+  void TestBody() override {}
+
+  using Resending::figures;
+};
+
+// One seed's p99 rests on 400 lost calls, and varies by 0.3 ms with any change of timing.
 TEST_F(Resending, ALoneClientMeetsTheTargetWithFewDatagrams) {
-  connect(1000, 1, 10'000);
-  offer_for(2s);
-  finish();
-  figures.print("a socket for each client");
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    const RetryFigures run = LoneClients(seed).figures;
+    EXPECT_LT(run.for_each_call(run.datagrams), 1.1);
+    figures.latencies.insert(figures.latencies.end(), run.latencies.begin(), run.latencies.end());
+  }
   EXPECT_LT(figures.latency(0.99), 10ms);
-  EXPECT_LT(figures.for_each_call(figures.datagrams), 1.1);
 }
 
 // Each client calls once a second, so most learn of the death only at their next call.

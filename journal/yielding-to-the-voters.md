@@ -61,6 +61,7 @@ So yielding moves a laggard's work to later, and only a full machine feels it. W
 The kernel lets a thread leave that policy only with a privilege, so a replica without it never yields. Nice 19 needs the same privilege, and was not timed.
 
 **A donor's turn and a laggard's write are bounded: kept, and not timed apart.** Requests pile up during a donor's pause, and one turn answered them all.
+On an overloaded machine, a fault test with two empty followers and 20 to 50 MB of records made a needed donor log turns of 3.8 to 6.5 s, and stopped the service for 24 and over 50 s. With these changes that test passed.
 A laggard appended all the stamps behind its last gap within a few writes. A fixed bound on a write would keep a slow disk from ever catching up, so twice the live stamps come on top.
 Entries that a laggard fetches after a snapshot, or to adopt a view, are bounded only by their pace.
 

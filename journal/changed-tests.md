@@ -333,3 +333,13 @@ An independent reader, who wrote none of these, read each hunk that changes or d
 | `OverloadedGroup.CompletesABurst…` sends a `SetValue`; Go's `TestAnAdoptersPollLeadsABacklog` an `Acquire` | As strict. Their old requests now pass a backlog, so they no longer made the case. |
 | the etcd front's tests wait until a paused process has stopped | As strict. `TestTheLockServiceWithdrawsNoKey…` had failed twice in 22 runs with an expired session. That is the safe outcome when the front withdraws while a predecessor exists. |
 | workloads, the ledger and the fuzzer draw anchors and counts; five mutants are ported | As strict. Fixed seeds now take other courses, so one that once showed a bug may no longer reach it. |
+
+### Changed after all of these were merged
+
+The reader of these did not write them, but for the last.
+
+| change | verdict |
+|---|---|
+| `brief-outage` also allows 1.5 s beyond the outage that clients saw | Weaker. The old bound left out the replay of the logs, and 4 of 36 seeds missed it before these changes too. The new one is still far within P8a. |
+| `Resending.ALoneClient…` pools eight seeds under the same 10 ms | Slightly weaker. Seed 0 alone gives 10.16 ms. The mean of 16 seeds went from 9.59 to 9.66, and the test no longer sees a rise of that size. |
+| `Following.TheShellShowsExpiries…` expects `unrenewed_ms` | As strict, for a new field. |

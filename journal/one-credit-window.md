@@ -85,6 +85,8 @@ So the sequencer was made to linger for as long as saves queue, up to four times
 
 The last row mends the burst, and is **not kept.** Two beliefs lapsed in `Stranded.ProxiesWhoseNetworksAreFull…`, which was not traced, and the row above it gained nothing in `narrow-faults`. Begin there: it is three lines in `Stamper::linger`, and the stamps of a round must grow with the linger.
 
+**A proxy that is 80% busy when its twin is cut off** used to stay congested at some of ten seeds. With the credit none does. Which rule mends it was not traced.
+
 ## Upkeep
 
 A hand-off, an adopter's poll and a gang's poll were ordinary calls, and [making them urgent starved renewals](bugs/upkeep-behind-a-backlog.md). The frontend now reads that rank from the request, so released clients and the gateway have it too.

@@ -195,7 +195,7 @@ TEST(Overload, ABusyProxyIsSoonNormalAfterItsTwinIsCutOff) {
       return miss.starts_with("the fleet is normal again");
     });
   }
-  KNOWN_ISSUE(!late);
+  EXPECT_FALSE(late);
 }
 
 // Few runs of this fleet have such a burst. LossyProxy.ABurstThatKeepsBeingLost... forces one.

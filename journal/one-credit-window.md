@@ -45,8 +45,9 @@ A call that waits briefly for the window is no longer deferred at once. The wind
 
 ## How tight the credit is
 
-Two sets of constants ran on 32 cores, with the shortened workloads. The **loose** one is kept: a hold of 5 ms plus twice the journey, and 25,600 units a second above the measured rate.
+Two sets of constants ran on 32 cores, with the shortened workloads. The **loose** one has a hold of 5 ms plus twice the journey, and 25,600 units a second above the measured rate.
 The **tight** one has one and a half times the journey, and 6,400. The loose runs are of that prototype, whose limit on a host differed. The tight ones have today's.
+Today's constants are the loose ones with 10 ms in place of 5, for the reason below.
 **So today's exact combination has not run on a quiet machine.** Each figure is one run, and † marks over 1% steal.
 
 | | no credit | loose | tight |
@@ -62,6 +63,8 @@ The **tight** one has one and a half times the journey, and 6,400. The loose run
 
 - **Short answers alone end `region-hot`'s collapse.** No run met its p99 of 10 ms, and the servers' cores were nearly full.
 - **A tight credit throttles a busy machine.** Execution's waits for a core are in a call's latency but not in the hold. That is the likely cause, and it was not traced.
+- **The loose credit still cost throughput on a full network.** In `lasting-overload`, seeds 1 to 3, the worst p50 was 565 to 619 ms, against 471 to 523 with no credit, and one seed left 138 calls incomplete.
+  With 10 ms in place of 5 it is 453 to 468, and all complete. The price is a longer log in an overload: 19 ms in the model with six frontends. So due renewals probably miss their target of 25 ms at twice the ceiling.
 - **Due renewals are slower in a burst than under the old cap,** which kept the log short by leaving capacity unused. In `region-burst` the cores were full, so the queue was in the save, and the hold grew.
 - **Noise no longer collapses it.** On a machine with a load of 70 to 80, at a fifth of the rate, the tight form completed every call of `region-hot` at a p99 of 75 and 140 ms. 0.4.0's rules, with long answers, took 2.7 and 4.7 s.
   `flood`'s fleet without its flood had 172 and 54 ms, against 79 and 81.

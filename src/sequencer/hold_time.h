@@ -34,7 +34,7 @@ class HoldTime {
   }
 
  private:
-  static constexpr Duration kLeast = 5ms;
+  static constexpr Duration kLeast = 10ms;
   static constexpr Duration kPeriod = 100ms;
 
   Instant period_began_at_;

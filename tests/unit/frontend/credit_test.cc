@@ -89,7 +89,7 @@ TEST_F(CreditedGroup, AnOverloadKeepsItBusyAndItsLogShort) {
     senders.resize(frontends);
     run_for(1s);
     EXPECT_GT(run_for(2s), 0.99) << frontends;
-    EXPECT_LT(longest, 20ms) << frontends;
+    EXPECT_LT(longest, 30ms) << frontends;
     log.clear();
     senders.clear();
     executed = 0;
@@ -100,7 +100,7 @@ TEST_F(CreditedGroup, FrontendsThatStartInAnOverloadGetAnEqualRate) {
   run_for(1s);
   senders.resize(12);
   run_for(1s);
-  EXPECT_LT(longest, 25ms);
+  EXPECT_LT(longest, 30ms);
   run_for(1s);
   EXPECT_GT(senders.back().answered, senders.front().answered * 9 / 10);
 }
@@ -109,9 +109,9 @@ TEST_F(CreditedGroup, TheLogIsSoonShortAgainAfterItSlowsToAQuarter) {
   run_for(1s);
   capacity /= 4;
   run_for(1s);
-  EXPECT_LT(longest, 60ms);
+  EXPECT_LT(longest, 80ms);
   EXPECT_GT(run_for(1s), 0.99);
-  EXPECT_LT(longest, 25ms);
+  EXPECT_LT(longest, 40ms);
 }
 
 TEST_F(CreditedGroup, SlowerSavesCostItsRateOnlyForAMoment) {

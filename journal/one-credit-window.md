@@ -88,7 +88,7 @@ So the sequencer was made to linger for as long as saves queue, up to four times
 
 The last row mends the burst, and is **not kept.** Two beliefs lapsed in `Stranded.ProxiesWhoseNetworksAreFull…`, which was not traced, and the row above it gained nothing in `narrow-faults`. Begin there: it is three lines in `Stamper::linger`, and the stamps of a round must grow with the linger.
 
-**A proxy that is 80% busy when its twin is cut off** used to stay congested at some of ten seeds. With the credit none does. Which rule mends it was not traced.
+**A proxy that is 80% busy when its twin is cut off** stays congested at some of ten seeds. With a least hold of 5 ms none did, but with 10 ms it is back, so that known issue stays.
 
 ## Upkeep
 

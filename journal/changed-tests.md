@@ -343,3 +343,4 @@ The reader of these did not write them, but for the last.
 | `brief-outage` also allows 1.5 s beyond the outage that clients saw | Weaker. The old bound left out the replay of the logs, and 4 of 36 seeds missed it before these changes too. The new one is still far within P8a. |
 | `Resending.ALoneClient…` pools eight seeds under the same 10 ms | Slightly weaker. Seed 0 alone gives 10.16 ms. The mean of 16 seeds went from 9.59 to 9.66, and the test no longer sees a rise of that size. |
 | `Following.TheShellShowsExpiries…` expects `unrenewed_ms` | As strict, for a new field. |
+| A plan with ballast draws no `acquire_all` with a count | As strict: such stories have their earlier workload again. With the new call, `NeededDisk.ADeadDonorsSnapshotWithALongHistory…` took over 30 s in a quarter of its seeds. Without it, 40 seeds take up to 30 s, as at dab2c4a1. We take the cause to be a larger snapshot, and did not measure that. No second reader saw this. |

@@ -71,7 +71,7 @@ void Workload::act(ClientHost& client) {
     campaign(client);
   } else if (roll < 72) {
     client.acquire_all({name, name + "/beside"}, any_wish());
-  } else if (roll < 76) {
+  } else if (roll < 76 && world_.plan.ballast == 0) {  // Those count on their snapshots' size.
     client.acquire_some({name, name + "/beside", name + "/spare"}, 1 + roll % 2, any_wish());
   } else {
     client.acquire(name, any_wish());

@@ -503,3 +503,61 @@ All ran again at 716aaa87, after the last change to the servers' behaviour, on a
 - `LeaseTime.ManyCrashesOfAnIdle…` passes because an outage now counts from the last saved tick. The time that it measures has not changed.
 
 `AtThePeak/power_cut` missed its 12 s by 0.07 s before compact Forwards moved its draws, and seed 800 missed a bound by 50 ms before smaller datagrams did. Both pass now, and neither was traced.
+
+## The etcd front, counts, keep-alives and credit
+
+By a tester who wrote none of the code, with throwaway scripts on real processes. Each server and each of three fronts had a network namespace, and two gateways stood behind HAProxy.
+Disks were in memory, so a power cut lost no unsynced write. The load was 60 to 170 on 32 cores, so times have slack, and P8a's 100 ms was not judged.
+
+| promises | who was recorded | the check |
+|---|---|---|
+| X1, X2, V5: etcd's order, transactions and watches | etcd's Go client, with nested transactions, compares of ranges, and past and serializable reads. Python wrote to the same space. | Four watchers of the whole space must agree. Their events are replayed, and each answer must be what etcd's rules give at its revision. No revision may be older than one that any client had already seen. |
+| V5: etcd's leases | grants, puts and keep-alives at any front, which race with the expiry | None ends early, comes back, keeps a key or outlives a loss. An outage does not count against one. |
+| X3: locks and elections | `concurrency`, and the Lock and Election services, with cancelled calls that are made again elsewhere | The winner's key is the oldest, and stays. No two tenures overlap, across losses too. |
+| D3: `acquire_all` with a count | Python, against every other kind of call | The watcher sees exactly the names that were returned, or none for a refusal. |
+| G1, G4: `keep-alive` and cancellations | HTTP through either gateway; Java with 300 leases, and with interrupted waits | No two believers. A dead handle is never kept. A cancelled request has no lease and no place, even if it is sent again. |
+| P7c, P5d, P8a | 1,000 leases of 3 s in Python, Java's 300, and the contenders of the section above | No running holder loses a lease. An outage takes at most 350 ms from one. A waiter that is heard wins within 5 s and four round trips. |
+
+The checker of etcd's calls caught all nine violations that were planted in a record.
+
+### What failed
+
+- **A front could start with an empty mirror, and answer from it.** One run had 170 wrong answers, linearizable ones among them, wrong events, and **a lock that was granted while an older key was first in line.**
+  If a revocation or a `TimeToLive` was answered before the space had been described, the floor was still 0. The front then fetched the changes after revision 0, which means "from now on".
+  The front's own test of faults restarts fronts too, and had passed. A plan that restarts them with such calls waiting gave 88 wrong answers, and none after the fix, 90536119.
+- **A restarted front answered serializable reads from the space's floor,** which was 58 s old and lacked that front's own writes. 591be8c7 fixed it.
+- **Two followers that returned empty stopped the group (P5b),** for 24 s in one run and for over 30 s in another, which the script then gave up. The space had tens of megabytes of records.
+  In the first, a replica that the majority needed logged turns of up to 6.5 s, from the moment of their return. We infer that it was their donor; no profile caught such a turn.
+  That code did not yet [bound a donor's turn](yielding-to-the-voters.md). With the bound, no run showed it.
+- **The scripts' own mistakes.** Python's writer of records crashed in three runs, so its first puts had no record. The checker crashed once, and then took two grants that were `TooLate` for refusals.
+  In three runs the slow disks were not slow, since the delay missed `io_uring`; later runs use the replicas' `--faults`.
+
+Two observations break no promise, but a user would notice them:
+
+- etcd's client keeps its stream of keep-alives at a front that is paused, or cut off from the cluster. A lease of 5 s then expired, since a cut-off front ends its streams only after `--timeout`.
+- With syncs of 200 ms, a window of 12 slots and a flood of 12,000 writes, calls took up to their whole 10 s, and a handover up to 21 s. Its waiter was hardly heard. No running holder lapsed.
+
+### The runs
+
+Before the last merge, 27 runs used mixtures of the branches. All but those above held. They include the older plans of dead proxies, servers, links, a half upgrade and `finalize`, which did not run again at 90536119.
+By a gauge that gives only a lower bound, none of seven kinds of outage was seen to take over 90 ms from a lease.
+
+At 90536119 the new plans ran one at a time, with seed 12. **No run had a wrong answer, a second believer or a lower token, and no running holder of Tidelock's lost a lease.**
+
+| faults | etcd's answers judged | its locks | other calls | result |
+|---|---|---|---|---|
+| 15 starts of fronts, with up to 99% loss | 17,159 | 339 | | held |
+| fronts, gateways, the leader and the sequencer killed, paused or cut off; a majority paused; a power cut | 36,193 | 682 | 26,869 | held; holders lapsed only while the majority was paused |
+| the same, with a space of 1 MiB and compactions | 60,152 | 934 | | held |
+| two or three faults at once, with slow and empty disks and 1% loss | 9,555 | 299 | 14,128 | held; the longest silence was 0.5 s |
+| a flood, with syncs of up to 200 ms and failures | 11,521 | 356 | 10,228 | held, with no lapse |
+| two restores | 11,695 | 275 | 4,244 | held |
+| two accepted losses | 26,494 | 534 | 5,410 | held |
+| pairs of followers return, some empty, and are sometimes needed at once | 7,048 | 222 | 8,172 | **the group stopped for good** |
+| the same, with the script mended | 43,402 | 882 | 21,103 | held; the longest silence was 4.0 s |
+
+**The stop was the script's mistake.** It gave `wait-healthy` a flag that does not exist, and ignored the exit code. So it emptied two disks while two others had not been verified again, which is outside the fault model, and the group rightly waited.
+The script now demands health there. The run of several faults at once had the same mistake, which could only make it harsher.
+
+**Not covered.** `make promises` did not run, and no client of the Go library or of etcd's JSON was recorded. The rates were a few thousand calls a second, and nothing shows that the lanes used their threads.
+Under 0.5% of etcd's answers could not be judged, since no watcher covered their revisions. Changes to `src/` after 90536119 were not checked.

@@ -560,7 +560,7 @@ At 90536119 the new plans ran one at a time, with seed 12. **No run had a wrong 
 The script now demands health there. The run of several faults at once had the same mistake, which could only make it harsher.
 
 **Not covered.** `make promises` did not run, and no client of the Go library or of etcd's JSON was recorded. The rates were a few thousand calls a second, and nothing shows that the lanes used their threads.
-Under 0.5% of etcd's answers could not be judged, since no watcher covered their revisions. Changes to `src/` after 90536119 were not checked.
+Under 0.5% of etcd's answers could not be judged, since no watcher covered their revisions. Two lines of `src/` changed afterwards. At 30363f78 only the flood and the starts of fronts ran again, with seed 13, and both held.
 
 ## Anchors, credit and the cheaper router
 

@@ -598,3 +598,10 @@ Six runs failed at first. All were traced, and none to the product:
 
 In that run 88,000 calls of the burst waited until they timed out as not executed, while the median call took 15 ms. With a larger burst and no fault, 134,000 did, and 83,000 under the earlier generator, in one run each.
 After the burst the cluster served less than half of what it had served during it. So the generator's backlog drains far more slowly than it could, at least on a machine with five times as many threads at work as cores. That was not traced.
+
+### Seen in the simulator, and not traced
+
+These have no test that fails at the present commit, since the seeds take other courses after each change.
+
+- The trial `torn changes` told a gang `busy` though the checker saw nobody in its way: seed 1282 at dab2c4a1, and seed 11 under a prototype of the credit. Either the machine or the checker is wrong.
+- `FlappingLink` with 30 and 10 lost leases at two of 48 seeds, 8 and 47, while [the laggards' rules](yielding-to-the-voters.md) were being tried.

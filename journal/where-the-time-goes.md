@@ -1,8 +1,8 @@
 # Where the time goes
 
 The main job is `region-churn`: 830,000 clients offer 985,000 operations a second for 30 s, over five million preloaded leases, with 1% loss.
-**On a quiet machine every call completes, at a p99 of 33 to 42 ms against a target of 10. The servers use five to seven times the least CPU that we can count.**
-They compute far more than they wait, and each replica's router is about 90% busy.
+**On a quiet machine every call completes, at a p99 of 18 to 27 ms against a target of 10. The servers use five to seven times the least CPU that we can count.**
+They compute far more than they wait. Each replica's router is 76 to 88% busy, and the servers' 22 cores are nearly full. [The latest runs](#with-a-cheaper-router-and-credit) come last.
 
 ## Method
 
@@ -121,6 +121,36 @@ d109f0d8 adds [doubt](doubt-and-rivals.md), [smaller datagrams](small-mtus.md) a
 | `region-zone`, slow for, s | not run | 25.8†, 5.0, 7.0 |
 
 The tail of `region-churn` is longer than at 553707e0, but so is that of f495e94c here. So these runs do not show whether those changes cost anything.
+
+## With a cheaper router and credit
+
+90536119 adds [a cheaper router](a-cheaper-router.md), [short answers](short-answers.md), [the frontends' credit](one-credit-window.md) and [laggards that yield](yielding-to-the-voters.md). It ran in turn with 6f2bc042.
+The host took under 0.1% in every run, and none had a wrong answer or lost a lease. Since then the least hold time has gone from 5 to 10 ms, and the generator has lost a rule for backlogs. Neither was timed.
+
+| | the limit | 6f2bc042 | 90536119 |
+|---|---|---|---|
+| `region-churn`: p50, ms | 2 | 7.9, 8.0, 7.4 | 7.9, 8.8, 7.2 |
+| p99 | 3 | 68, 28, 186 | 19, 27, 18 |
+| p99.9 | | 88, 51, 601 | 30, 51, 31 |
+| the last call | | 346, 267, 1,055 | 124, 200, 192 |
+| servers' µs an operation | 2.3 to 3.1 | 17.0, 17.0, 16.6 | 16.8, 17.0, 16.4 |
+| `region`: p50; p99 | 2; 3 | not run | 5.0, 5.2; 8.8, 9.1 |
+| `region-hot`: p50; p99 | | not run | 6.2; 37 |
+| `region-zone`: slow for, s | | 6.2 | **13.3, 12.4, 8.0** |
+| its p99 | | 125 | 30, 35, 30 |
+| `region-churn-zone`: slow for; p99 | | not run | 30.7 s; 122 ms |
+
+The mean thread in the three runs of `region-churn`, in percent: **user code / the kernel / waiting for a core.**
+
+| | `execution` (5) | `lanes` (10) | replicas' loops (5) | frontends (6) | the sequencers' loops (2) | generator (10) |
+|---|---|---|---|---|---|---|
+| 6f2bc042 | 84 / 4 / 2 | 26 / 1 / 7 | 33 / 16 / 9 | 47 / 36 / 2 | 42 / 14 / 11 | 40 / 23 / 0 |
+| 90536119 | 82 / 3 / 1 | 25 / 0 / 5 | 33 / 16 / 9 | 47 / 37 / 2 | 43 / 13 / 11 | 42 / 23 / 0 |
+
+- **The tail is shorter, but the typical call and the CPU are the same.** The leader's router went from 82% to 77%, and so works off a pause sooner.
+- **The eight idle cores above were the generator's.** The servers' own are full, which is why the loops wait for a core a tenth of the time. With two more, p99 was [16 ms](a-cheaper-router.md#in-a-cluster).
+- **A zone's loss is now slow for 1.1 s, where it was 2.1. But its return is slow for longer.** The first 3 to 4 s are as before, and 15 s of scattered slow windows follow, where there had been few.
+  We suspect that laggards which yield stay behind, and so keep the cores full for longer. That is not traced.
 
 ## Not measured
 

@@ -344,3 +344,4 @@ The reader of these did not write them, but for the last.
 | `Resending.ALoneClient…` pools eight seeds under the same 10 ms | Slightly weaker. Seed 0 alone gives 10.16 ms. The mean of 16 seeds went from 9.59 to 9.66, and the test no longer sees a rise of that size. |
 | `Following.TheShellShowsExpiries…` expects `unrenewed_ms` | As strict, for a new field. |
 | A plan with ballast draws no `acquire_all` with a count | As strict: such stories have their earlier workload again. With the new call, `NeededDisk.ADeadDonorsSnapshotWithALongHistory…` took over 30 s in a quarter of its seeds. Without it, 40 seeds take up to 30 s, as at dab2c4a1. We take the cause to be a larger snapshot, and did not measure that. No second reader saw this. |
+| The simulator no longer counts as waiting a gang that may not wait, once an earlier claim has come to one of its names | The checker was wrong. Such a gang is refused at that moment, and hears so only at its next step. In seed 85 of `damaged disks` it sent none, and a rightful grant counted as passing it. Gangs that may wait are judged as before. No second reader saw this. |

@@ -65,6 +65,7 @@ class Annals {
     std::uint64_t sure_from = 0;            // Names that came before this write may have left.
     Duration surely_waits_until{};
     Duration may_wait_until{};
+    bool asked_to_wait = false;
     bool granted = false;
     bool is_judged = false;  // It began at cluster version 3 or later.
     bool met_somebody = false;

@@ -67,6 +67,7 @@ void Annals::on_gang_step(const GangStep& step, const Result& result) {
       gang.is_judged = version_ >= nopaxos::kVersion3;
     }
     if (gang.surely_waits_until <= now_) gang.sure_from = gang.last_begin = writes_;
+    gang.asked_to_wait |= std::get<GangStep::Begin>(step.step).wait > 0ms;
   }
   const auto found = gangs_.find(lease);
   if (found == gangs_.end() || found->second.digest != step.digest) return;
@@ -113,6 +114,7 @@ void Annals::hinder_gangs_at(const Bytes& name, Token gangs_lease) {
   for (auto& [lease, gang] : gangs_) {
     if (lease == gangs_lease || gang.last_begin < rank || !gang.joined.contains(name)) continue;
     gang.met_somebody = gang.was_hindered = true;
+    if (!gang.asked_to_wait) gang.surely_waits_until = {};  // It is refused, though not yet told.
   }
 }
 

@@ -1,6 +1,6 @@
 """O1, O11: an adoption through a gateway keeps its ticket while other clients with its key have a backlog over their rate.
 
-The control has no backlog.
+The control has no backlog. The bug is a race that a calm machine can win every time, so a run without it is skipped.
 """
 import asyncio
 import http.client
@@ -43,7 +43,7 @@ async def main() -> None:
     crowd = [tidelock.AsyncClient(cluster.config) for _ in range(50)]
     await asyncio.gather(*(client.get("other") for client in crowd))
     need(within(30, lambda: post("acquire", name="first")[0] == 200), "the gateway does not serve")
-    for attempt in range(3):  # About one in three succeeds.
+    for attempt in range(3):
         cluster.must("set-principal", "default", "--rate", 1_000_000)
         await asyncio.gather(*(client.get("other") for client in crowd))
         cluster.must("set-principal", "default", "--rate", 200)
@@ -55,6 +55,8 @@ async def main() -> None:
                                                     *(keep_reading(client, until) for client in crowd * 20))
         if status != 200:
             break
+    if status == 200 and not CONTROL:
+        finish(77, "skipped: the race did not show, which does not prove it gone")
     verdict(status == 200, f"the adoption ended with {status} {answer.get('code', '')}")
 
 

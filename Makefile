@@ -1,6 +1,6 @@
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 
-.PHONY: all install-library wheel up deb compare mutants audit audit-programs promises lint format clean
+.PHONY: all install-library release archive wheel jar up deb compare mutants audit audit-programs promises lint format clean
 .PHONY: check test test-all test-long test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients
 .PHONY: test-etcd test-faults test-upgrade test-deb test-installs test-kubernetes
 
@@ -15,14 +15,29 @@ install-library: all
 	@cmake --install build --component c-library $(PREFIX:%=--prefix %)
 	$(if $(PREFIX),,@ldconfig)
 
+# Everything that users install, in build/release.
+release: archive deb wheel jar
+	@rm -rf build/release
+	@install -D -m 644 -t build/release build/tidelock-linux.tar.gz build/tidelock.deb build/wheels/*.whl build/jar/*.jar
+	@cd build/release && sha256sum * | tee SHA256SUMS
+
+archive: all
+	@tools/install archive
+	@deploy/portable/make-archive build
+
+jar:
+	@tools/install jar
+	@rm -rf build/jar
+	@mvn --quiet --batch-mode --file clients/java -Dbuild.folder=$(CURDIR)/build/jar package
+
 # The Python client for other machines: auditwheel adds the shared libraries that it needs.
 wheel:
 	@tools/install build wheel
+	@rm -rf build/wheels build/wheel-tools/plain
 	@python3 -m venv build/wheel-tools
 	@build/wheel-tools/bin/pip install --quiet auditwheel patchelf
 	@build/wheel-tools/bin/pip wheel --quiet --wheel-dir build/wheel-tools/plain ./clients/python
 	@PATH=$$PWD/build/wheel-tools/bin:$$PATH auditwheel repair -w build/wheels build/wheel-tools/plain/*.whl
-	@rm -r build/wheel-tools/plain
 
 up: all
 	@exec build/tidelock up $(if $(PROXIES),--proxies $(PROXIES))
@@ -50,7 +65,7 @@ test-all:
 	@tools/install build test clients dashboards audit etcd faults fuzz spec lint
 	@tests/run all
 
-# Not part of `make test-all`: more seeds, and the long sweeps and real servers again under the sanitizers.
+# Not part of `make test-all`: the long sweeps, more seeds, and the simulator and real servers again under the sanitizers.
 test-long:
 	@tools/install build test dashboards
 	@tests/run long
@@ -98,8 +113,8 @@ test-deb: deb
 	@tests/package/run build/tidelock.deb
 
 # Not part of `make test-all`, since it builds the Python client twice more.
-test-installs: deb wheel
-	@tools/install faults
+test-installs: release
+	@tools/install faults clients
 	@tests/package/installs build
 
 # Not part of `make test-all`, since Debian has no kube-apiserver. It needs that, etcd, kubectl,

@@ -5,6 +5,8 @@ Each tells how things stood when it was written; [docs/](../docs/internals/archi
 Many figures are from a busy machine, and many options were only reasoned about. The files say which.
 [alternatives](alternatives.md) lists the commits that hold the designs that lost. [bugs/](bugs/README.md) has a record of each bug.
 
+Entries from before release 0.5.0 use [older words](layout-and-names.md#old-words-and-new), such as *saved*, *journal*, *belief* and *line*.
+
 ## Replication
 
 - [proof-or-order](proof-or-order.md): after a possible loss, disks, silent servers and keys count only with proof or the operator's order.
@@ -49,6 +51,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [scorecard-at-0.3](scorecard-at-0.3.md): every run of the merged whole beside 0.2.0; 750,000 a second holds, and a million does not.
 - [scorecard-at-a-million](scorecard-at-a-million.md): the targets timed again, with three runs at a million a second, and what still misses.
 - [scorecard-after-overload](scorecard-after-overload.md): the targets timed after the work on overload and execution, with the faults of a million clients.
+- [scorecard-at-0.5](scorecard-at-0.5.md): every workload at release 0.5.0, some in turn with 0.4.0, and two causes of the tail.
 - [scorecard-at-the-end-of-0.3](scorecard-at-the-end-of-0.3.md): the last timing of both targets, unshortened, with each miss.
 - [first-target-beside-0.2](first-target-beside-0.2.md): alternate runs beside 0.2.0, on large and small machines; a proxy's sending thread rests, and two regressions stay.
 - [baseline](baseline.md): the commit that later ones are measured against, and its figures.
@@ -94,6 +97,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [frontends-on-separate-machines](frontends-on-separate-machines.md): the targets on virtual machines, met and missed, and the rival designs there.
 - [separate-machines](separate-machines.md): slow tunnels, deputies that share the clients, and what limits one group.
 - [a-million-on-separate-machines](a-million-on-separate-machines.md): the second target on virtual machines in three zones, with a lost zone, a power cut and an upgrade.
+- [separate-machines-at-version-4](separate-machines-at-version-4.md): what compact slots gain on a real link, which is still the limit, and what three copies would.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size beside its limit, thread by thread, and with a lost zone.
 - [lanes](lanes.md): execution on several cores, with results that depend on the log alone.
 - [a-cheaper-router](a-cheaper-router.md): a fifth off the router, and why fetching for many slots at once gains nothing.
@@ -191,6 +195,8 @@ Many figures are from a busy machine, and many options were only reasoned about.
 ## Testing and measuring
 
 - [promise-check](promise-check.md): the audit passed with every known bug in place; the check that does not, and its runs.
+- [last-attack](last-attack.md): what an independent tester tried on release 0.5.0, what broke, and what is not covered.
+- [release-files](release-files.md): a program for other distributions, and the metrics that a report has no room for.
 - [reading-the-manual](reading-the-manual.md): where a model that had only the manual stumbled, in a setup, an upgrade and a zone's loss.
 - [two-test-commands](two-test-commands.md): what a newcomer waits for, and what only CI runs.
 - [flaky-tests](flaky-tests.md): how stalls and stray datagrams exposed the tests that failed by chance, and the bugs behind them.
@@ -201,6 +207,7 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [flow-control-tests](flow-control-tests.md): the test that fails without each mechanism of flow control, and what became of the old tests.
 - [changed-tests](changed-tests.md): which changed tests are weaker, and what they could hide, by a reviewer who wrote none.
 - [simulation-results](simulation-results.md): the seeds that were run, and the deliberate bugs that they miss.
+- [a-last-sweep](a-last-sweep.md): the fresh seeds before release 0.5.0, and the cause of each failure.
 - [model-checking](model-checking.md): how the departures from the paper were made small enough to search.
 - [audit](audit.md): real processes under faults, judged by an independent checker.
 - [result-reserve](result-reserve.md): a runner that never acknowledged its results slowed all the others.
@@ -215,3 +222,5 @@ Many figures are from a busy machine, and many options were only reasoned about.
 - [counterexamples](counterexamples.md): thirteen executions that broke a draft or a published protocol, and the story that keeps each.
 - [testing-one-release-back](testing-one-release-back.md): which earlier releases the tests run, and what became of the tests beside 0.2.0 and 0.3.0.
 - [a-generator-of-rows](a-generator-of-rows.md): most simulated clients become flat rows; datagrams are most of what is left; why workers fell behind.
+- [two-timelines](two-timelines.md): what crashes and a catch-up looked like at the peak, at aca4107.
+- [layout-and-names](layout-and-names.md): the folders of `admin` and `leases`, and why three recoveries do not share one procedure.

@@ -32,5 +32,5 @@ Seeds now draw bounds as small as 16 KiB, and found two deadlocks in the drafts.
 - After a restart, the journal did not know what the snapshot covered. Full of old entries and promises,
   it took no entry, and with no entry there was no new snapshot (3 in 20,000).
 
-Then 20,000 seeds passed. `FullJournals.AllReplicasRestart…` restarts three real replicas with journals
+Then 20,000 seeds passed. `FullWals.AllReplicasRestart…` restarts three real replicas with journals
 over the default bound.

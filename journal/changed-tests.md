@@ -46,7 +46,7 @@ Another reviewer, who wrote none of these, read them at 9399a9c and did not run 
 |---|---|---|
 | `Failover.WithTwentyThousand…` begins each client's calls in one turn of its thread | as strict | No. The counts, faults and checks are the same. It now calls the client below the public `acquire`, so it no longer covers that layer. |
 | `Bench.FindsNoViolation…` accepts lost leases | **weaker** | **It could.** Its TTLs of at most 1.5 s are outside P7, so the old check asked for more than is promised. But now any number may be lost. TTLs of 3 s, with none lost, would be as strict. |
-| `Access.PrincipalsOutlive…` and `FullJournals.AllReplicasRestart…` allow the reason `startup` | **weaker**, slightly | No. A restart of all replicas begins a session on purpose, to raise the tokens. These tests do not count how many begin. |
+| `Access.PrincipalsOutlive…` and `FullWals.AllReplicasRestart…` allow the reason `startup` | **weaker**, slightly | No. A restart of all replicas begins a session on purpose, to raise the tokens. These tests do not count how many begin. |
 | `SlowLeader.StaysAfterEveryReplicaWasPaused` pauses for 2 s, and a new test for 5 s | **weaker** at 5 s | No, but it records a cost: since bc4dd0b a pause of over 3 s takes one view and one session, where it took none. Any other still fails. Both tests offer 10,000 reads during the pause. |
 | the simulator's `NoFailover` allows one session for a planned `startup` | as strict | No. Only that new test plans one. |
 | a short sweep goes on until it has run every fleet scenario | as strict | No. It only adds seeds, whose violations count, and every probe must still fire. |
@@ -246,7 +246,7 @@ An independent reader, who wrote none of these, read every hunk that changes or 
 | change | what still needed it | now |
 |---|---|---|
 | `golden/reports_test.cc` went with 0.2.0's encoding | It alone pinned the phases, events and latency buckets, which today's reports give by number. | `Golden.TheNumbersInReports` has those lines of the same golden file. |
-| the client's tests no longer run a second time without keep-alives | The library still renews one by one beyond 256 leases, if a principal has no room for groups. | `Window.BusyAnswersCostNoLeaseThatIsRenewedAlone` passes. **With the longest answers, leases lapse at a round trip of 25 ms,** where the deleted mode lapsed only at 40 ms. That is an expected failure again. |
+| the client's tests no longer run a second time without keep-alives | The library still renews one by one beyond 256 leases, if a principal has no room for groups. | `SendWindow.BusyAnswersCostNoLeaseThatIsRenewedAlone` passes. **With the longest answers, leases lapse at a round trip of 25 ms,** where the deleted mode lapsed only at 40 ms. That is an expected failure again. |
 | `LargeHolder.*` renew through a helper of the tests | They no longer ran the library's own renewals. | One more test does, and none is refused. The order by deadline holds only within a client's queue: with refused groups, the most urgent of 2,001 leases was renewed 1,965th, within the same second. |
 | `two_lost_beside_an_old_release.py` is deleted | Old servers are gone, but two empty disks beside three old ones are not. | `Lift.WaitsForTheOperatorIfTwoDisksAreEmpty…` passes. |
 | `SessionChange.TwentyThousand…` did not change, but batches became compact | Its requests took fewer slots, so two of five replicas no longer missed any stamp (B11). | Each misses some again, and the story checks that. It passes. |
@@ -314,7 +314,7 @@ An independent reader, who wrote none of these, read each hunk that changes or d
 | `Doubting.OnlyRepeatedStalls…` wants 200 ms of doubt, and not 290 | Justified: a searching client tries that often. The margin for its round trip went from 100 ms to 10. Two new stories of a flapping link lose no holder, but neither has distant clients. |
 | P5d's invariant also excuses a slow write of the journal's next file | Slightly weaker than its first strict form, and far stricter than the 2 s that it allowed in every outage. It excuses an outage whenever any one disk was slow, though a quorum of others was not. |
 | `BehindABacklog.OverARateAdoptersNeverRank…` runs for 29 s, and not 25 | Its count of 800 calls only shows that all have polled. The check that none is urgent now has longer to fail. |
-| `SlowLeader.StaysThoughItsStateMachinePauses…` and `Backpressure.JournalsFullOfUnsaved…` raise `frontend_window` | Their checks are the same, and the default credit no longer lets an idle frontend build those states. So they now test a tuned cluster. |
+| `SlowLeader.StaysThoughItsStateMachinePauses…` and `Backpressure.WalsFullOfUncommitted…` raise `frontend_window` | Their checks are the same, and the default credit no longer lets an idle frontend build those states. So they now test a tuned cluster. |
 | `Queueing.AHostsShareHolds…` and `ALargeHostKeepsItsRate…` have other neighbours | The rule changed: a host may have as much in flight as all others together. New tests pin that, and hold a flood to the old share. |
 | `Sweep.TheSeedWhoseSequencerNeedsAVerySlowDisk…` no longer expects its seed to fail | Justified: a story forces that known issue. Any other violation still fails, but the seed may now have a slow call of any cause, and nobody is told when it stops having one. |
 | the simulator's check of tokens passes over zeros in a `GrantedAll` | Needed for a count. It would also pass over a zero in a plain `acquire_all`. |
@@ -343,6 +343,77 @@ The reader of these did not write them, but for the last.
 | `brief-outage` also allows 1.5 s beyond the outage that clients saw | Weaker. The old bound left out the replay of the logs, and 4 of 36 seeds missed it before these changes too. The new one is still far within P8a. |
 | `Resending.ALoneClient…` pools eight seeds under the same 10 ms | Slightly weaker. Seed 0 alone gives 10.16 ms. The mean of 16 seeds went from 9.59 to 9.66, and the test no longer sees a rise of that size. |
 | `Following.TheShellShowsExpiries…` expects `unrenewed_ms` | As strict, for a new field. |
-| A plan with ballast draws no `acquire_all` with a count | As strict: such stories have their earlier workload again. With the new call, `NeededDisk.ADeadDonorsSnapshotWithALongHistory…` took over 30 s in a quarter of its seeds. Without it, 40 seeds take up to 30 s, as at dab2c4a1. We take the cause to be a larger snapshot, and did not measure that. No second reader saw this. |
-| The simulator no longer counts as waiting a gang that may not wait, once an earlier claim has come to one of its names | The checker was wrong. Such a gang is refused at that moment, and hears so only at its next step. In seed 85 of `damaged disks` it sent none, and a rightful grant counted as passing it. Gangs that may wait are judged as before. No second reader saw this. |
-| `http_adopter_in_a_crowd.py` is skipped when its known bug does not show | Weaker: it no longer reports that the bug is gone. Six of nine adoptions failed in earlier runs, and none of nine at fdd21c2e on a calm machine. We did not trace why. The next run of the same build showed the bug again. A failed adoption is judged as before. It needs a story in simulated time. No second reader saw this. |
+| A plan with ballast draws no `acquire_all` with a count | As strict: such stories have their earlier workload again. With the new call, `NeededDisk.ADeadDonorsSnapshotWithALongHistory…` took over 30 s in a quarter of its seeds. Without it, 40 seeds take up to 30 s, as at dab2c4a1. We take the cause to be a larger snapshot, and did not measure that. |
+| The simulator no longer counts as waiting a gang that may not wait, once an earlier claim has come to one of its names | The checker was wrong. Such a gang is refused at that moment, and hears so only at its next step. In seed 85 of `damaged disks` it sent none, and a rightful grant counted as passing it. Gangs that may wait are judged as before. |
+| `http_adopter_in_a_crowd.py` is skipped when its known bug does not show | Weaker: it no longer reports that the bug is gone. Six of nine adoptions failed in earlier runs, and none of nine at fdd21c2e on a calm machine. We did not trace why. The next run of the same build showed the bug again. A failed adoption is judged as before. It needs a story in simulated time. |
+| `GrowingFile.ThatIsASpareSegment…` becomes `SpareSegment.ThatIsTruncatedJustBeforeAWrite…` | The old test punched a hole, to stand for a truncation between a check and its write. Such a truncation now leaves no hole, so the new test makes the truncation itself, inside `pwrite`, in four sizes. A hole that somebody punches in a spare's zeros still goes unnoticed; D31 does not cover that. No second reader saw this. |
+| `test_it_serves_while_its_leader_is_at_an_address…` also gives its file another version of the members | The same assertions. A wrong address alone no longer hides the leader, since `status` asks the servers. With other members it cannot use their answer, so it again sees no leader. A new test covers the wrong address alone. No second reader saw this. |
+| The image of `tests/durability` keeps the files that it has recorded open | As strict. It went by inode numbers, so a new spare segment could get a deleted copy's contents, and `PowerCut.SparesEvery…` failed in 1 of 3,370 runs on a busy machine. The real file held only zeros. No second reader saw this. |
+
+## A second reading of the last changes before 0.5.0
+
+By a reader who wrote none of them: each hunk after 9f0c80d8 that changes or deletes a line of a test, in a031e3dc, 612f518e and 3cbb2423. None was run for this.
+
+| change | verdict |
+|---|---|
+| `make test-all` no longer runs the simulator's long sweeps, or its stories under the address sanitizer | **Weaker.** They are in `make test-long`, which nothing runs by itself. CI keeps the stories, fresh seeds and the sanitized unit tests. |
+| the simulator does not compare the state of a replica that is rebuilding | Slightly weaker, and justified, since that state serves nothing. A wrong state that is discarded before it is in step now goes unseen. |
+| the checker ignores another client's `Cancel`, and counts a wait that a retry begins | Stricter: such a gang still counts as waiting, so nobody may pass it. |
+| `SpareSegment.ThatIsTruncatedJustBeforeAWrite…` | Stricter: it must pass, and truncates at the very moment, by four amounts. A hole that another program punches is no longer tried, and would still go unnoticed. |
+| the durable image keeps its files open | As strict. It only stops a new file from inheriting a deleted one's contents. |
+| `test_it_serves_while_its_leader_is_at_an_address…` | As strict: the same assertions, on a file that still hides the leader. |
+| `UrgentFlood.BesideOrdinaryCallsIsNeverATenthOver…` | Its bound is stricter, and must hold. It runs 10 seeds at each version, where the expected failure searched 60. |
+| `LeaseTime.RunsBeforeFinalize…`, two `Standstill` stories, `Leftovers.AnEvictedClientsSearch…`, `http_adopter_in_a_crowd.py`, `old-address`, `new-address-alone` | Stricter: each was an expected failure, and must now hold within the same bound. |
+| `BehindABacklog.OverATinyRateOneOfTwo…` | It was an expected failure. Its story against the real frontend was not read. |
+| the layout's includes, the manual's tests, the installs, the runner of `make promises` | They only moved or grew. |
+
+## A second reading of the changes up to 9f0c80d8, and of the files that lost most lines
+
+By a reader who wrote none of them, at 9f0c80d8. These verdicts come from reading; only the restored test was run.
+
+| change | verdict |
+|---|---|
+| A plan with ballast draws no `acquire_all` with a count | As strict as before that call existed. But the workload was changed after a test failed, and the cause is still a guess. The rule is also wider than its reason: one in ten of the sweep's seeds has ballast, and so never meets a count. |
+| `Following.TheShellShowsExpiries…` | Stricter. Both lines are still compared whole, and `unrenewed_ms` must be at least the TTL. Nothing bounds it from above. |
+| the checker's rule for gangs that may not wait | Right. `Lines` ends such a gang when a name is taken back from it. A gang that has ever asked to wait is judged as before, and a refusal still needs somebody in its way. |
+| `http_adopter_in_a_crowd.py` is skipped if the race does not show | Weaker, as its author says. |
+| `successor_test.cc`: `RefusesEveryKeyUntilItIsConfirmed…` ran only from a log of version 1 | **A check was lost.** No unit test had two losses in a row, or a key in its grace, at the version that ships. `RefusesEveryKeyThroughTwoLosses…` restores it, and passes. The other lost lines are in `Tails.*`, and those of `restore` follow a stricter rule. |
+| `faults/recoveries.py`, `processes/histories_test.cc` | As strict or stricter. The cases of the record of the longest TTL went with that record, and their successors look for a second holder. The three cases of a log's last writes are in `log_tails.py`. |
+| `golden/version_2/stories_test.cc` | Its helpers moved to `story.h`, and no story went. |
+| `golden/reports_test.cc` | Only 0.2.0's encoding went. `version_2/reports_test.cc` pins the one that is in use. |
+| `sim/leases_test.cc` | Stricter in most cases: they run at versions 3 and 4, and a rival must get its turn. At version 4 the 100 ms of P5d leave out the time in doubt, and two handovers may take P8a's time for trouble, where one had 1.5 s. Both follow the new promise. |
+| `audit/checker/timely.go` | Follows the new P8a. A late handover that was a known issue now passes, but only within both the old excuse and the new bound. Flapping frontends are newly excused, as trouble. The check that a fault delays by at most its own length was an expected failure, and is gone. |
+| Go's `waiters_test.go` | The three deleted tests paced single polls over a rate, and that code is gone. Nothing in Go tests a renewal behind single polls when a principal over its rate has no room for groups. |
+
+## After the traces of seed 1282 and the flapping link
+
+| change | verdict |
+|---|---|
+| The simulator's checker ignores the answer to a `Cancel` from another client than the gang's | [The checker was wrong](bugs/an-evicted-gang-stayed-in-line.md). That gang now still counts as being in the way, and nobody may pass it. |
+| It counts a wait that a retry begins after the gang has all its names | Stricter. |
+| `BehindABacklog.OverATinyRateOneOfTwo…`, an expected failure, became `Fairness.OverATinyRateOneOfTwo…` | Its fake frontend had no rank for upkeep. The story has the same rate, backlog and TTL against the real frontend, and also a crowd. |
+| `http_adopter_in_a_crowd.py`, `Leftovers.AnEvictedClientsSearch…` | Stricter: both must hold. |
+| The simulator does not compare the state of a replica that is out of step with its log | [The checker was wrong](a-last-sweep.md#a-state-that-seemed-to-differ). Such a replica serves nothing from that state, and is compared again once it is in step. |
+
+## Expected failures that became ordinary tests
+
+| change | why |
+|---|---|
+| `UrgentFlood.BesideOrdinaryCalls…` runs 10 seeds at each version and allows 7.5%, where it searched up to 60 for one over 10% | A passing run of 120 seeds takes two minutes, and those gave 1.048 to 1.061. No second reader saw this. |
+
+## The units for backups and the audit trail
+
+`Units.test_every_unit_has_the_common_settings…` required a `.d` folder for every unit. The two new units must not have one, for the reason that the test's second half shows.
+The test now requires that they have none, and that they name the user themselves. Every other unit is judged as before.
+
+## A second reading at da78284c
+
+By a reader who wrote none of these. None was run for this.
+
+| change | verdict |
+|---|---|
+| `Units.test_every_unit_has_the_common_settings…` | As strict for the older units. For the two new ones it checks only the user, as it did of the common file, and that they have no folder. |
+| `Fairness.OverATinyRateOneOfTwo…` | Stricter: it must pass, against the real frontend, with the same rate, backlog and TTL. Its backlog begins 500 ms after the adoption, where the expected failure's began after 200 ms. |
+| `test_it_serves_while_its_leader_is_at_an_address…` | As strict: the same assertions. A new test has the old file, in which `status` now finds the replica. |
+| the checker's rules for another client's `Cancel`, and for a replica that is out of step | As in the reading above: the first is stricter, and the second slightly weaker. |
+| CI's fresh seeds are 200 that `src/` determines, where they were 500 at random | **Weaker** in number. A second run of one commit finds nothing new. |

@@ -125,6 +125,7 @@ In the traced seed the replicas took 0.87 s to execute their logs again, and the
 `Doubt` replaces `Pace`, `Recovery`, `Flapping` and `LostCalls`. It still guesses, but a false alarm now costs a waiter 2 s, so no sequencer hands its guesses on.
 The stamper's wait for a new session's backlog stays: it is what keeps holders safe before `finalize`, and it gates the unlogged reads.
 
-- Before `finalize`, a large call that keeps being lost stops the clock, which it did not under 0.4.0. Only `LostCalls` told the stamper that no renewal was among the losses.
+- Before `finalize`, a large call that kept being lost stopped the clock, which it did not under 0.4.0. Only `LostCalls` had told the stamper that no renewal was among the losses.
+  `Doubt` now passes that on, and the stamper applies 0.4.0's rule until its batches can mark doubt (`LeaseTime.RunsBeforeFinalize…`).
 - A link that is down for half of each second or more keeps the doubt up, so a waiter is up to 1.6 s later than the outages alone would make it.
 - The fleet that relapsed under a flood (seed 81400150176) no longer did in 100 runs. Why was not traced.

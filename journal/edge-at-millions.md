@@ -43,7 +43,7 @@ The one thread that plays all five replicas may have.
 
 ## The sequencer
 
-- **Trains for each address** (`net/trains.h`). A train used to be consecutive datagrams, so the port held 16 stamps back to line up each
+- **Trains for each address** (`net/udp_gso_batches.h`). A train used to be consecutive datagrams, so the port held 16 stamps back to line up each
   replica's copies, and answers for several proxies formed no trains. Now each datagram joins its address's latest train, up to 44.
   A stamp is stored once for all five. This was not measured apart.
 - **Padded results** save 45 ns. The results of a full slot are about 900 bytes, and their trains averaged 1.5 datagrams. From 650

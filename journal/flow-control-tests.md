@@ -44,12 +44,12 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 
 | mechanism | unit test that fails without it | story that fails without it |
 |---|---|---|
-| An automatic renewal is urgent | `Window.ReadsThatWaitAtTheFrontendDoNotHoldBackARenewal` | `Fairness.AClientWhoseReadsAreBeyondItsRateKeepsItsLease` |
+| An automatic renewal is urgent | `SendWindow.ReadsThatWaitAtTheFrontendDoNotHoldBackARenewal` | `Fairness.AClientWhoseReadsAreBeyondItsRateKeepsItsLease` |
 | A manual renewal is urgent once it is due | `SlowService.ARenewalThatWaitsInTheClientBecomesUrgentWhenItIsDue` and 5 more |  |
 | A renewal that is not due is ordinary | `SlowService.ARenewalThatWaitsInTheClientBecomesUrgentWhenItIsDue` and 1 more |  |
 | A second manual renewal is not due at once | `SlowService.AskingOftenMakesNoMoreUrgentCalls` |  |
 | A renewal is not promoted while an urgent renewal of its lease is out | `SlowService.AnOutageDrawsOneUrgentRenewalOfALeaseHoweverOftenItsHolderAsks` | (not run) |
-| A confirmation is urgent | `Window.ConfirmationsDoNotWaitForTheBatchButReleasesDo` |  |
+| A confirmation is urgent | `SendWindow.ConfirmationsDoNotWaitForTheBatchButReleasesDo` |  |
 | Renewals that wait are merged | `SlowService.RenewalsThatWaitShareOneRequestUnlessTheirTtlsDiffer` and 2 more |  |
 | Only an unsent renewal is merged | `SlowService.ARenewalDoesNotShareARequestThatHasBeenSent` |  |
 | A merged renewal takes the earlier due time | `SlowService.ARenewalThatIsDueTakesOneThatWaitsAlong` |  |
@@ -57,14 +57,14 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | A queued renewal is promoted | `SlowService.ARenewalThatWaitsInTheClientBecomesUrgentWhenItIsDue` and 1 more |  |
 | A renewal that is out is promoted with a new call | `SlowService.ARenewalThatWaitsAtTheFrontendBecomesUrgentWhenItIsDue` and 1 more |  |
 | An urgent write that has no number promotes the batch | `SlowService.UrgentWritesThatRunOutOfNumbersPromoteTheWriteThatHoldsThemBack` |  |
-| An urgent write that finds the result table full promotes the batch | `Window.ARenewalThatFindsTheResultTableFullPromotesTheWritesThatItWaitsFor` |  |
-| One batch is out | `Window.LaterCallsWaitUntilTheWholeBatchIsAnsweredAndThenLeaveTogether` and 2 more |  |
-| A batch that is being resolved is out | `Window.ABatchThatIsBeingResolvedIsStillOut` |  |
+| An urgent write that finds the result table full promotes the batch | `SendWindow.ARenewalThatFindsTheResultTableFullPromotesTheWritesThatItWaitsFor` |  |
+| One batch is out | `SendWindow.LaterCallsWaitUntilTheWholeBatchIsAnsweredAndThenLeaveTogether` and 2 more |  |
+| A batch that is being resolved is out | `SendWindow.ABatchThatIsBeingResolvedIsStillOut` |  |
 | Half of the write numbers are kept for urgent calls | `Client.RequestsBeyondItsQueueAreRefusedAtOnce` | `Fairness.AClientWhoseReadsAreBeyondItsRateKeepsItsLease` |
-| A call that waited gets half of `retry_for` again | `Window.AWriteThatWaitedForTheBatchStillHasTimeToBeAnswered` |  |
+| A call that waited gets half of `retry_for` again | `SendWindow.AWriteThatWaitedForTheBatchStillHasTimeToBeAnswered` |  |
 | The client's queue is bounded | `Client.RequestsBeyondItsQueueAreRefusedAtOnce` |  |
-| A registration that a renewal waits for is urgent | `Window.TheKeepaliveAndTheRegistrationThatARenewalWaitsForAreUrgent` |  |
-| A keepalive is urgent | `Window.TheKeepaliveAndTheRegistrationThatARenewalWaitsForAreUrgent` |  |
+| A registration that a renewal waits for is urgent | `SendWindow.TheKeepaliveAndTheRegistrationThatARenewalWaitsForAreUrgent` |  |
+| A keepalive is urgent | `SendWindow.TheKeepaliveAndTheRegistrationThatARenewalWaitsForAreUrgent` |  |
 | A renewal that fails at once is not repeated at once | `Upkeep.ARenewalThatFailsAtOnceIsNotRepeatedAtOnce` |  |
 | A second manual renewal falls due later | `SlowService.ARenewalThatIsAskedForWhileAnotherIsOutFallsDueToo` |  |
 
@@ -203,7 +203,7 @@ A unit test shows that a mechanism does what it claims. A story shows that a who
 | The sequencer's queue is bounded | `Requests.TheQueueIsBoundedAndOrdinaryOnesLeaveRoomForUrgentOnes` |  |
 | The unanswered slots are bounded | `WithFrontends.ABurstWaitsInTheQueueOnceTheUnansweredSlotsAreAtTheirLimit` | `Retries.DoNotMultiplyTheWorkOfASequencerThatIsBehind` |
 | The linger grows with the distance |  | `Linger.StampsAreFullerWhereTheReplicasAreFarAway` |
-| Lease time stops while nothing is saved | `WithFrontends.LeaseTimeStopsWhileNoStampIsAnswered` | `LeaseTime.StandsStillWhileNothingIsSaved…`, and no longer `LeaseTime.CountsATenthOfASecondOfAnOutageAtMost` ([why](bugs/review-of-mutants.md#at-13d3a13)) |
+| Lease time stops while nothing is saved | `WithFrontends.LeaseTimeStopsWhileNoStampIsAnswered` | `LeaseTime.StandsStillWhileNothingIsCommitted…`, and no longer `LeaseTime.CountsATenthOfASecondOfAnOutageAtMost` ([why](bugs/review-of-mutants.md#at-13d3a13)) |
 | Lease time slows while most clients are unserved | `WithFrontends.LeaseTimeIsSlowWhileTheyAreLateWithUrgentCalls` | `Frontends.NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls` |
 | Lease time never stops for unserved clients | `WithFrontends.LeaseTimeIsSlowWhileTheyAreLateWithUrgentCalls` |  |
 | Replies to heartbeats fill a datagram |  | `Frontends.AProxyWhoseLargeDatagramsAreLostDelaysNobodyForLong` and 1 more |
@@ -266,7 +266,7 @@ These losses were accepted, as the price of fewer mechanisms.
 | `Queueing.RenewalsGetHalfAndSevenEighthsOnceTheyAreLate`, `Queueing.AHostsRenewalOvertakesItsOwnFullQueueOfReads` | `Queueing.AHostsUrgentCallOvertakesItsOwnFullQueueAndWindow`, `Queueing.UrgentCallsDoNotHoldBackOrdinaryOnes`, `Requests.AFloodOfUrgentOnesLeavesOneStampInEightToTheOthers` | A due renewal waits for no ordinary call, and a renewal that is not due is ordinary (rule 1). |
 | `Queueing.AHostWhoseCallsAreASecondLateGetsLongerTurns` | `Queueing.BatchesThatFitATurnAreServedFirstComeFirstServed` | Turns no longer depend on age. One turn holds a usual batch. |
 | `Rates.RenewalsKeepTheirThreePartsOfARateThatIsUsedUp` | `Rates.UrgentCallsHaveTheFirstClaimOnARateThatIsUsedUp` | Due renewals get the whole rate, where renewals got three quarters. |
-| `Classify.*` (five tests) | `Cost.*` (five tests), `Window.ConfirmationsDoNotWaitForTheBatchButReleasesDo` | The client decides what is urgent, and a release is not. What does not decode costs the maximum. |
+| `Classify.*` (five tests) | `Cost.*` (five tests), `SendWindow.ConfirmationsDoNotWaitForTheBatchButReleasesDo` | The client decides what is urgent, and a release is not. What does not decode costs the maximum. |
 | `Window.UnderOverloadALeaseHasOneRenewalInFlight` | `SlowService.RenewalsThatWaitShareOneRequestUnlessTheirTtlsDiffer`, `SlowService.AskingOftenMakesNoMoreUrgentCalls` | Rule 2 holds at all times, and not only when the advice is long. |
 | `Replying.ACallIsDeferredJustBeforeTheClientsWaitEndsAndAgainBeforeThatDeferralDoes` | `Replying.ACallThatWillBeLateIsDeferredAtOnceAndNeverUnasked`, `Replying.ACopyOfAnOpenCallIsDeferredAndNotForwarded` | A frontend has no timer for each call. |
 | `Replying.TheRepeatedDeferralsOfOneConnectionShareADatagram` | `Connection.CallsThatWereDeferredAtDifferentTimesComeToShareADatagram` | The client does the sharing. |
@@ -304,7 +304,7 @@ These losses were accepted, as the price of fewer mechanisms.
   `EachNewSession…`; `Links.AForwardIsFinishedOnlyWithItsLastSlot…` is `…ItsLastRequest…`; and the three tests of `RequestQueue` are in `Requests`.
 - The same checks through a new interface: `AHostsConnectionsTakeTurnsByCost`, `AFloodLeavesRoom…`, `FloodsAreRefused…` and `TheBusiestHost…` in `Queueing`; four tests of `Rates`; seven of `Forwarding`;
   `Replying.ACallBehindALongQueueIsDeferredOnlyOnce`; `Directory.APrincipalOverItsRateIsSharedOutMaxMinFairly`;
-  `Relay.OneViewsVotesDoNotCertifyAnothersResults`; and `Sequencer.AStampsTimeIsReadAfterItsRequestsWereTaken`.
+  `CommitTracker.OneViewsVotesDoNotCertifyAnothersResults`; and `Sequencer.AStampsTimeIsReadAfterItsRequestsWereTaken`.
 
 ### Changed by other work, up to 46338fa
 

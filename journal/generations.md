@@ -4,7 +4,7 @@
 flight, but they send no new ones. A replaced machine need not be dead, and its marker rightly says
 that its disk is current. Then the new machine helps the leader and one follower to save a write,
 and the old one forms a view with the other two, which never saw it. The story
-`TheOldMachineDoesNotOutvoteWhatTheNewOneHelpedToSave` is that case.
+`TheOldMachineDoesNotOutvoteWhatTheNewOneHelpedToCommit` is that case.
 
 **Options** (reasoned about; only the last was built).
 

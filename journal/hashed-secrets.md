@@ -10,7 +10,7 @@ a backup and any runner's key, a live lease could be released, even after every 
 | the client proves the secret with a MAC | The replicas need the secret to check that. |
 | a signature for each renewal | Tens of microseconds on each replica, where an operation has 1.5. |
 
-So the server that opens a client's datagram replaces each secret with a keyed hash (`leases/secrets.h`). The lease
+So the server that opens a client's datagram replaces each secret with a keyed hash (`leases/admission/secrets.h`). The lease
 machine compares hashes as it compared secrets. It, the clients and the size of a request do not change.
 
 The hash needs a key. Without one, a backup of a million leases would yield some secret in 2^44 trials. CPU time

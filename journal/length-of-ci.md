@@ -37,3 +37,18 @@ That is 22 minutes on 32 full cores. So no schedule reaches 15 minutes there: th
   already followed from a caller, so it would check less. A precompiled header would hide a missing `#include`, which only lint finds.
 - *A faster simulator.* Its profile is flat: in the main sweep no function has over 4.1%. Under the sanitizers, `malloc_context_size=0` saved 6% and made reports useless.
 - *Huge pages for clang-tidy.* The kernel's time grew by as much as the program's fell.
+
+## Sweeps leave CI
+
+A run had grown to 39 minutes with warm caches, and 43 on a new machine. The long sweeps and the sanitized stories now belong to `make test-long`.
+CI keeps every story, the sanitized unit tests, ThreadSanitizer, the upgrades and the old disks. At 009aba50 its tests without a clock took 2:40, beside lint and another cluster.
+
+**This is a weaker gate.** The main sweep had 8,000 fixed seeds, and it checked that every probe fires. Run `make test-long` after a change to the protocol.
+
+| CI's seeds | verdict |
+|---|---|
+| 500 random ones | [About one seed in 6,000 fails](a-last-sweep.md), so 8% of runs would fail, and then pass on the next try. |
+| the same ones for ever | They find nothing new. |
+| 200 that the hash of `src/` draws | Chosen. Each change to the source meets new seeds, and a commit's verdict repeats. About 3% of such changes will meet a known issue. |
+
+**The target of 20 minutes is still missed on a new machine.** With cold caches and that other cluster, the builds ended after 10 minutes and lint after 20. The real servers come after both.

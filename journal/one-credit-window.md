@@ -169,7 +169,7 @@ No run had a violation, lost a lease or let a belief lapse.
 | the sweep's `burst-6`, seed 3712 | normal in time | normal after 1.1 s, where 1 s is allowed |
 
 So the shorter queue does help upkeep in an overload. `slow-standby` and `32-of-64-proxies-die` had late handovers of 0.21 and 0.15 s, which were not compared over more seeds.
-Two tests no longer reached the state that they set up, and were not traced: `Backpressure.JournalsFullOfUnsavedEntriesDoNotBlockTheNextView` and `SlowLeader.StaysThoughItsStateMachinePausesAndFollowersRunFarAhead`.
+Two tests no longer reached the state that they set up, and were not traced: `Backpressure.WalsFullOfUncommittedEntriesDoNotBlockTheNextView` and `SlowLeader.StaysThoughItsStateMachinePausesAndFollowersRunFarAhead`.
 
 ### The wrong guesses
 

@@ -204,7 +204,7 @@ Another independent reader ran the check at 7e52f1d, with seed 695497 on a loade
 - `snapshots-without-results` has new context only, and names the same test.
 - `time-through-outages` names another test, which holds lease time to the same 100 ms, but for lost stamps and not for paused replicas.
   `LeaseTime.CountsATenthOfASecondOfAnOutageAtMost` passed with both guards removed, because its outage began before the first session's clock had started. It now also runs in a cluster that is a second old.
-  Each guard has a unit test that does fail with the mutant: `Time.AnOutageIsOneCappedStep…` and `LeaseTime.StandsStillWhileNothingIsSaved…`.
+  Each guard has a unit test that does fail with the mutant: `Time.AnOutageIsOneCappedStep…` and `LeaseTime.StandsStillWhileNothingIsCommitted…`.
 
 The reproductions of the review of deb9149 ran on the same code, with the set-ups mended that no longer fitted the commands. Of 113, 108 held. The other five are known issues:
 holders that are cut off from all frontends, or flooded from their own address; and handovers behind drained proxies, a flood with no key, or slow disks.
@@ -599,9 +599,115 @@ Six runs failed at first. All were traced, and none to the product:
 In that run 88,000 calls of the burst waited until they timed out as not executed, while the median call took 15 ms. With a larger burst and no fault, 134,000 did, and 83,000 under the earlier generator, in one run each.
 After the burst the cluster served less than half of what it had served during it. So the generator's backlog drains far more slowly than it could, at least on a machine with five times as many threads at work as cores. That was not traced.
 
-### Seen in the simulator, and not traced
+### Seen in the simulator, and traced later
 
-These have no test that fails at the present commit, since the seeds take other courses after each change.
+Both have since been [traced and fixed](a-last-sweep.md).
 
 - The trial `torn changes` told a gang `busy` though the checker saw nobody in its way: seed 1282 at dab2c4a1, and seed 11 under a prototype of the credit. Either the machine or the checker is wrong.
 - `FlappingLink` with 30 and 10 lost leases at two of 48 seeds, 8 and 47, while [the laggards' rules](yielding-to-the-voters.md) were being tried.
+
+## Before 0.5.0: under load, with the lanes on their threads
+
+By a tester who wrote none of the code. The earlier checks ran at a few thousand calls a second, on disks in memory, and their scripts for the new calls were thrown away.
+So this one is a file of trials, [`loaded.py`](../tests/promises/trials/loaded.py). `tests/promises/run --build build short` runs it and eleven older runs, in 9 minutes on 12 cores.
+
+### The wording
+
+The 279 lines of the list at 8d013286 are all still there, beside nine new ones. Each line and its assumptions were compared by script, and docs/guarantees.md by reading.
+These had not been weakened: the three assumptions of the 10 s after a loss, `--tokens-above`, what promises 7 and 8 assume, and "`safe()` may turn false", which was "a belief may lapse".
+
+| the manual's rewrite had | now |
+|---|---|
+| put any old server that cannot hear the new ones outside the fault model, and any new cluster that skips its wait | Restored: only servers that were named as destroyed, moved or started again, and only keys made in another place. |
+| let lease time keep pace only "while anybody is served" (N14) | Restored: also in a healthy cluster that nobody calls, and while only the holder is cut off. |
+| dropped "new keys in the old ones' place always wait" (N51), and that tokens grow though a sequencer was paused or cut off | Restored. |
+
+These differences stand, since the code does not keep the earlier words:
+
+- N1 excepts three limits on Python's blocks, and changes for operators. Each has a step in the changelog.
+- An overdue lease that nobody asks for ends within a minute *of lease time* (D44). That clock stands while most proxies are dead and nobody calls.
+- An outage counts from the last saved tick (P8a), which in an idle cluster is up to 75 ms before it began.
+- N15 follows the new P7c.
+- "Outside the fault model" has a new row, for other disks that serve in the minute after `init --first`.
+
+One trial by hand: with new keys in an earlier cluster's folder, `shorten-wait --longest-ttl 1s` is accepted, though the note beside the keys says 10 minutes. A lease of the earlier cluster was then granted again.
+That is an operator's false word, and so outside the model, but the command could have known.
+
+### What is recorded
+
+| | |
+|---|---|
+| records | C++, Go, Python, Java, HTTP, and etcd's JSON and gRPC swap the same four keys, so one check of revisions judges all seven. Four of them watch. Six commit and list a pair of keys. |
+| anchors | Both etcd interfaces renew at the last moment, revoke, or let them expire. etcd's locks are beliefs that last as long as their anchor must. |
+| some of a pool | C++, Go, Python and HTTP, on the contested names. A name that was passed over is recorded as not executed, so any sighting of the call's value there is a violation. |
+| overdue leases | The contenders' leases of 125 to 500 ms, and timed waiters, through dead proxies, syncs of 120 ms and clients that are cut off. |
+| the load | The bench, at 55,000 operations a second over 100,000 leases, with its own checker. The other clients add 2,000 to 4,000 calls a second. |
+
+A replica starts its `lanes` threads only when it first hands them work. They used 2.9 to 22 s of CPU in each run, over the five replicas, and the execution threads 35 to 66 s.
+So most slots still ran on one thread. The lanes' threads ran mainly in the leader and in replays.
+
+**Planted bugs.** Each check of the new calls rejects doctored copies of every run's history. Four bugs were also planted in a copy of the server:
+
+| bug | caught by |
+|---|---|
+| One guard in fifty ignores its revision. | `swapsBind`, `recordsAreWhatWasPut` |
+| A renewed anchor gets nine tenths of its TTL. | `anchorsLast` |
+| A call with a count leaves one more lease, and does not report it. | `executedOrNot`, `oneOrder` |
+| A release is answered and not done, only on a `lanes` thread. | `oneOrder`, the bench, and 15 other checks; two replicas stopped as diverged |
+
+The last also showed torn values of records, which looked like a bug of its own. Slices of one value are read from different followers, and those had diverged. No other run had a torn value.
+It crashed a recorder the first time, so that run was not judged.
+
+### The runs
+
+The machine had 32 cores, and a load of 30 to 200 from other work. **No run of the real server had a wrong answer, a second believer or a lower token.**
+
+| code | runs | result |
+|---|---|---|
+| 9f0c80d8 | the 99 older runs that need no release, seed 690001, two on each four cores | 94 kept, 1 known, 4 not judged |
+| 9f0c80d8 | 7 under load, seed 1, while the trials were written | 2 kept, 5 broken |
+| 57f507fd | the 11 that begin on a release, and 2 audits, seed 690002, two on each four cores | 9 kept, 2 broken, 2 not judged |
+| 540a82e4 | `short`, seed 690003 | 14 kept, 2 broken |
+| 540a82e4 | the 8 older runs that were broken or not judged, again with their seeds, each alone on four cores | 7 kept, 1 broken |
+| 540a82e4 | `steady`, seeds 690004 and 690005 | both kept |
+| 02612c31 | the three that had broken at 540a82e4, seed 690006, at a load of 70 to 80 | all three broke the same checks again |
+
+Every failure was a bound on time, a set-up that was too slow, or the check's own mistake. A repeat that passed fits starvation, and does not clear a miss.
+
+| run | what failed | cause |
+|---|---|---|
+| `failovers_under_load:apart` | `wait-healthy` took over 20 s after the leader's restart. | Not traced: its output was lost. Every replica's execution stalled for 30 to 160 ms each second. |
+| `failovers_under_load:proxies+disks`, `disks_under_load` | `becomesHealthy` | The check gave `wait-healthy` a flag that it does not have. An earlier tester made the same mistake. A trial now inflicts no further fault without health. |
+| `disks_under_load`, four times | Holders were safe again 5.5, 17, 5.6 and 7.8 s after a power cut, where the check allows 5 s. Once there was no service for 18 s. | The five replicas were replaying their logs, for 16 s and 5 s in the two runs whose logs were read for it. They had logged 40 to 60 s of the load. |
+| `failovers_under_load:proxies+disks` | 14 s without service for one client, 58 views, lapses, and a handover that was 5.3 s late. | A proxy waited for a CPU for 14 s of that fault's 16. Most views took a starved sequencer for dead. |
+| `failovers_under_load:apart`, twice | 3.7 and 3.4 s without service for one client, where 2 s are allowed. | A sequencer waited 8.8 and 9.8 s for a CPU in that fault. In the second run, handovers were already 2.3 to 3.6 s late before any fault. |
+| `rolling_upgrade` | 2.2 s without service for one client. | Not traced. The load was 130 to 190. |
+| `schedulers_upgraded` | Holders lapsed as the group shrank to three. | Every replica's loop stalled for 80 to 250 ms each second. |
+| `large_holders_flooded:apart`, twice | Holders of 100,000 leases were in doubt. | In the bursts a sequencer waited 20 s for a CPU. The holders do not record when their doubt came. With the second seed on twelve cores in place of four, none was. |
+| `restores_from_peers`, three runs of large holders, `upgrade_with_kills` | Not judged. | Their set-up, or the whole run, passed its time limit. |
+| `finalize_into_lanes` | Not judged. | The check read a recorder's file before it existed. Mended. |
+
+**Handovers.** With dead proxies, eight were 2.2 to 2.5 s late, and with syncs of 120 ms eight were 2.6 to 3.1 s late, where 5 s and four round trips are allowed.
+Under the load, P8a's 100 ms could not be judged on that machine: the median call took over 30 ms, which the check counts as an outage.
+`steady` did judge it. Where its waiter saw no outage, no trouble and no dead waiter ahead, a lease passed on after 5 to 30 ms.
+
+**Not covered.** No power cut here loses unsynced data, even on real disks. Records and anchors were not recorded through `accept-loss` or `restore`. etcd's elections, nested transactions and past reads are left to `tests/etcd`, and the C interface to its own tests.
+
+### At da78284c, after the last change of behaviour
+
+Only a rename followed in `src/`. `short` ran once, with seed 690010, in 8 min 38 s on 12 cores. Other work shared them, and the machine's load was 34 to 63.
+
+**16 runs, 2.2 million recorded calls and 15 million operations of the bench: 15 kept, 1 broken, and all judged. There was no wrong answer, second believer or lower token, and no running holder lost a lease.**
+Of the promises, 90 were kept, 1 broken, and 197 left to other tests and trials. The lanes' threads used 2.6 to 10.9 s of CPU in each run under load.
+
+- **Broken: `disks_under_load` (P7a's check).** Holders were safe again 5.9 s after the second power cut, where the check allows 5 s. The replicas took 5.2 s from their start to a view, which fits the replay of their logs.
+  No document bounds that time, but **this trial has missed it in all six of its runs,** none of them on a quiet machine. Its limit and its load were left as they are.
+- **P8a's 100 ms under the load** were judged only for the four handovers in which the waiter saw no outage. Those were at most 11 ms late. The other 52 of the failovers' runs were up to 1.7 s late, within the outages that their waiters saw.
+- With dead proxies, handovers were 2.1 to 2.3 s late, and with slow disks 2.9 to 3.3 s.
+
+Just before, at 32876538, three runs had seed 690007. `failovers_under_load:apart` was kept. `disks_under_load` had no service for 13 s after a power cut.
+`large_holders_flooded:apart` broke for the third time in three judged runs on four cores, and this time small holders lapsed too. It is not in `short`, and **has held only on twelve cores.** Whether four quiet cores are enough is open.
+
+A sequencer's wait for a CPU includes the time that it yields while it spins. It was over 2 s even in the calmest faults, so the waits in the table above show starvation only by how far they exceed that.
+
+The older trials outside `short`, the upgrades and both audits were not repeated at this commit.

@@ -29,3 +29,24 @@ The model then repeated the upgrade by the new steps, with the servers in the op
 When only the holder was cut off, its lease of 5 s passed on 4.6 s later.
 
 Left as it was: `rotate-principal` leaves an empty file `cluster.key.revoked-in-…`, which no page names.
+## A second reading, with the package
+
+Another model followed the manual of 9f0c80d8 from a fresh clone. Each machine was a network namespace with its own copy of a minimal Debian 12, where `apt` had installed the package. The units' commands were started by hand, as the user `tidelock`.
+It set up three machines, replaced one at its old address and one at a new address, took a backup, destroyed every machine and restored. A lease of ten minutes outlived both replacements.
+
+| stumble | fix |
+|---|---|
+| `restore` could not write `tidelock.toml`, which root had made. The manual asked only that the keys belong to `tidelock`. The cluster had run well until the disaster. | The setup changes the file's owner. |
+| With the manual's alias, `backup` and `add-principal` failed in the home directory, with "filesystem error: status: Permission denied". | The alias comes with a `cd`, and says why. The message is unchanged. |
+| The runbook treated a replica's machine and a sequencer's apart, and said that a sequencer needs its old address. With three machines one machine is both, and a new address worked. | `operate.md` has the steps. |
+| With one replica up, `status` said to bring back one of the other two, though a new cluster needs all. | The setup says to expect that. |
+| The tutorial began only from a checkout. | It also names `tidelock up`. |
+| The example of a cordon lacked the line that shows the holder. A new test of the examples found that. | It has the line. |
+
+Copies of the three-machine file as other editors would save it showed no misreading. Of 27, six were refused with the line or the key: three break TOML, and three lack a value. A client's file, a key file and a gang's list of names showed none either, nor did the first two in Go.
+
+## The manual is no shorter
+
+The aim was 45,000 words with the internals. At 9f0c80d8 the users' pages alone had 53,500. They now have 54,200, and the internals 45,400.
+About 3,900 words on rare cases went from the topics' pages to `edge-cases.md`, so that the usual path comes first. **That is a move, and no cut.** The page was first put among the internals, which made the users' pages look like 50,000 words; but programs rely on what it says, so it is a users' page.
+Under 1,000 words were repetitions that could go, and the new sections on installing, alerts and a lost machine added more than that. The rest mostly states limits and behaviour, once each, and no true fact was to be lost. A manual of 45,000 words would need a product with fewer rules.

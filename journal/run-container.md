@@ -52,3 +52,4 @@ Any job of several processes has that race.
 - Without a terminal, SIGSTOP for the wrapper's group no longer pauses the command. The fuse still kills it in time.
 - On a terminal, a command that leads a group of its own gets a signal twice if both the wrapper and the reaper are sent it.
 - A wrapper that leads its session takes the terminal from its earlier children, such as a process substitution.
+  It could keep the command in its own group, and drop each signal that the reaper has had too. But a signal that is sent to both by name would then be lost, so that was not built.

@@ -26,7 +26,7 @@ A gang still polls, since a `Confirm` is its sign of life, and clears a dead hol
 | at a load of over 160 | 28 ms | 59 ms, and 143 ms on four cores |
 
 Each is one run, and none was on a quiet machine. The 3,000 gangs share one Python process, whose 10,000 polls a second probably starved in the last row. That was not traced.
-In the simulator, 20 of 20 gangs among 1,000 hold within 25 ms of a release (`CrowdedTurns.*`).
+In the simulator, 20 of 20 gangs among 1,000 hold within 25 ms of a release (`CrowdedOffers.*`).
 
 ## A turn outlasts a pause
 

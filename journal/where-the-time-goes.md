@@ -150,7 +150,7 @@ The mean thread in the three runs of `region-churn`, in percent: **user code / t
 - **The tail is shorter, but the typical call and the CPU are the same.** The leader's router went from 82% to 77%, and so works off a pause sooner.
 - **The eight idle cores above were the generator's.** The servers' own are full, which is why the loops wait for a core a tenth of the time. With two more, p99 was [16 ms](a-cheaper-router.md#in-a-cluster).
 - **A zone's loss is now slow for 1.1 s, where it was 2.1. But its return is slow for longer.** The first 3 to 4 s are as before, and 15 s of scattered slow windows follow, where there had been few.
-  We suspect that laggards which yield stay behind, and so keep the cores full for longer. That is not traced.
+  We suspect that laggards which yield stay behind, and so keep the cores full for longer. That is not traced, and [later runs](scorecard-at-0.5.md#beside-8d013286) of both commits do not show that the return got slower.
 
 ## Not measured
 

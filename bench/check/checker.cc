@@ -14,11 +14,11 @@ namespace {
 void check_name(std::span<const Operation* const> operations, Clocks clocks,
                 const ProgressClock& progress, Findings& findings) {
   const Story story(operations, clocks);
-  check_beliefs(story, findings);
+  check_validities(story, findings);
   check_lifetimes(story, findings);
   check_expiry(story, progress, findings);
   check_sightings(story, findings);
-  check_line(story, findings);
+  check_wait_queue(story, findings);
   check_reentry(story, findings);
   count_lost_leases(story, progress, findings);
   measure_successions(story, findings);

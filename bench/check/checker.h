@@ -14,7 +14,7 @@
 namespace tidelock::bench {
 
 enum class Breach : std::uint8_t {
-  kOverlappingBeliefs,
+  kOverlappingValidities,
   kDoubleGrant,  // A name was granted while a lease that excludes it was certainly held.
   kTokenReused,
   kTokenOutOfOrder,  // A grant's token is below that of one that was answered before it was asked.
@@ -37,14 +37,14 @@ inline constexpr std::array<std::string_view, 15> kBreachNames{
     "preload_missing",     "missed_change", "wrong_change"};
 
 struct Violation {
-  Breach breach = Breach::kOverlappingBeliefs;
+  Breach breach = Breach::kOverlappingValidities;
   const Operation* operation = nullptr;
   const Operation* contradicts = nullptr;  // Null if no single operation does.
 };
 
 // A violation, with copies of its operations.
 struct Example {
-  Breach breach = Breach::kOverlappingBeliefs;
+  Breach breach = Breach::kOverlappingValidities;
   std::vector<Operation> operations;
 };
 

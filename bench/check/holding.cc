@@ -107,9 +107,9 @@ std::vector<Violation> late_expiries(const Story& story, auto clock, auto lasts)
 
 }  // namespace
 
-void check_beliefs(const Story& story, Findings& findings) {
-  const auto belief_ends = [](const Tenure& tenure) { return tenure.grant->believed_until; };
-  check_limits(story, belief_ends, Breach::kOverlappingBeliefs, findings);
+void check_validities(const Story& story, Findings& findings) {
+  const auto validity_ends = [](const Tenure& tenure) { return tenure.grant->valid_until; };
+  check_limits(story, validity_ends, Breach::kOverlappingValidities, findings);
 }
 
 void check_lifetimes(const Story& story, Findings& findings) {
@@ -150,7 +150,7 @@ void count_lost_leases(const Story& story, const ProgressClock& progress, Findin
     if (each->kind != Kind::kRenew || each->outcome == Outcome::kRenewed) continue;
     const Tenure* tenure = story.tenure(each->token);
     if (!tenure || each->began + kGoodTime > tenure->deadline) continue;
-    if (tenure->grant->believed_until == Instant{}) continue;
+    if (tenure->grant->valid_until == Instant{}) continue;
     const bool expired = tenure->gone.time < tenure->given_up() ||
                          (tenure->release && tenure->release->outcome == Outcome::kGone);
     const bool renewed_later = tenure->deadline > each->sent + each->ttl;

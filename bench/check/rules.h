@@ -8,7 +8,7 @@
 namespace tidelock::bench {
 
 // No more clients believe at once than each of their limits allows.
-void check_beliefs(const Story& story, Findings& findings);
+void check_validities(const Story& story, Findings& findings);
 
 // No lease is found ended while it is certainly held, or alive once it has certainly ended.
 void check_lifetimes(const Story& story, Findings& findings);
@@ -20,9 +20,9 @@ void check_expiry(const Story& story, const ProgressClock& progress, Findings& f
 void check_sightings(const Story& story, Findings& findings);
 
 // Nobody passes a waiter whose lease it would exclude.
-void check_line(const Story& story, Findings& findings);
+void check_wait_queue(const Story& story, Findings& findings);
 
-// No client gets a second lease or place in line for the name.
+// No client gets a second lease on the name, or waits for it twice.
 void check_reentry(const Story& story, Findings& findings);
 
 void count_lost_leases(const Story& story, const ProgressClock& progress, Findings& findings);

@@ -68,7 +68,7 @@ class Claims {
     std::ranges::sort(claims_, {}, &Claim::client);
   }
 
-  // Acquiring is not re-entrant, so a client's own lease or place can be what stands in its way.
+  // Acquiring is not re-entrant, so a client's own lease or waiter can be what stands in its way.
   [[nodiscard]] bool may_explain(const Operation& refused) const {
     const auto own = std::ranges::equal_range(claims_, refused.client, {}, &Claim::client);
     return std::ranges::any_of(own, [&](const Claim& claim) {

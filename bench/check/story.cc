@@ -22,16 +22,16 @@ const Tenure* Story::tenure(Token token) const {
   return at < tenures.size() && tenures[at].grant->token == token ? &tenures[at] : nullptr;
 }
 
-// Notes what `operation` says of a place in line. Returns when its client first asked for the name.
+// Notes what `operation` says of a waiter. Returns when its client first asked for the name.
 Instant Story::follow_waiter(const Operation& operation) {
   if (operation.wait > 0ms && (operation.outcome == Outcome::kQueued || !operation.known())) {
-    places_[operation.place] = waiters.size();
+    waiter_indexes_[operation.waiter] = waiters.size();
     waiters.push_back({.request = &operation, .heard = operation.sent});
   }
   const bool releases = operation.kind == Kind::kRelease;
   if (!releases && operation.kind != Kind::kConfirm) return operation.sent;
-  const auto found = places_.find(releases ? operation.token : operation.place);
-  if (found == places_.end()) return operation.sent;
+  const auto found = waiter_indexes_.find(releases ? operation.token : operation.waiter);
+  if (found == waiter_indexes_.end()) return operation.sent;
 
   using enum Outcome;
   Waiter& waiter = waiters[found->second];

@@ -1,4 +1,4 @@
-// All that the answers about one name reveal of its leases and its line.
+// All that the answers about one name reveal of its leases and its wait queue.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -27,7 +27,7 @@ struct Evidence {
 struct Tenure {
   const Operation* grant = nullptr;
   const Operation* release = nullptr;  // The first that was sent, whatever became of it.
-  Instant asked;                       // For a waiter: when it asked to join the line.
+  Instant asked;                       // For a waiter: when it asked to join the wait queue.
   Instant deadline;       // It does not expire before this, since lease time never gains.
   Evidence alive;         // It had not ended before this.
   Evidence gone{kNever};  // It had ended by this. Lease time may pause, so no TTL tells us that.
@@ -46,7 +46,7 @@ struct Waiter {
   const Operation* request = nullptr;  // It was queued, or may have been.
   const Operation* grant = nullptr;
   Instant gave_up = kNever;    // It first sent a release of its place.
-  Instant gone = kNever;       // It had left the line by this.
+  Instant gone = kNever;       // It had left the wait queue by this.
   Instant heard;               // The service last heard from it no sooner than this.
   Duration longest_silence{};  // The service cannot have gone longer without hearing from it.
 };
@@ -75,7 +75,7 @@ class Story {
   void hear_from_sightings();
   void hear_from_successors();
 
-  absl::flat_hash_map<Token, std::size_t> places_;  // Positions in `waiters`.
+  absl::flat_hash_map<Token, std::size_t> waiter_indexes_;  // Positions in `waiters`.
 };
 
 }  // namespace tidelock::bench

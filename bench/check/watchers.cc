@@ -11,7 +11,7 @@ std::optional<Duration> check_told(const Operation& operation, const Hearing& he
                                    Findings& findings) {
   const bool grants = operation.outcome == Outcome::kGranted;
   const auto found = hearing.leases.find(operation.token);
-  if (found == hearing.leases.end()) {  // A release may be of a place in line.
+  if (found == hearing.leases.end()) {  // A release may be of a waiter, and not of a lease.
     if (grants) findings.add({Breach::kMissedChange, &operation});
     return std::nullopt;
   }

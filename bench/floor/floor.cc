@@ -110,9 +110,9 @@ struct Outbox {
 };
 
 // Overwrites a file that is already allocated, so that a sync never waits for file metadata.
-class Journal {
+class Wal {
  public:
-  explicit Journal(const std::string& path)
+  explicit Wal(const std::string& path)
       : fd_(open(path.c_str(), O_CREAT | O_WRONLY | O_DIRECT | O_DSYNC, 0600)) {
     require(fd_ >= 0, "open");
     memset(buffer_, 1, kBuffer);
@@ -137,13 +137,12 @@ class Journal {
 };
 
 void replica(int port, uint32_t index, bool relayed, const std::string& dir) {
-  const auto journal =
-      dir == "-" ? nullptr : std::make_unique<Journal>(dir + "/" + std::to_string(index));
+  const auto wal = dir == "-" ? nullptr : std::make_unique<Wal>(dir + "/" + std::to_string(index));
   Outbox out{udp_socket(port)};
   puts("ready"), fflush(stdout);
   for (Inbox<Batch> in;; out.flush()) {
     const int count = in.receive(out.fd, MSG_WAITFORONE);
-    if (journal) journal->append({in.items, size_t(count)});
+    if (wal) wal->append({in.items, size_t(count)});
     for (int i = 0; i < count; ++i) {
       Batch& batch = in.items[i];
       batch.replica = index;

@@ -163,7 +163,7 @@ void Archive::visit(Shelf shelf, absl::FunctionRef<void(const Record&)> use) con
         shift(*time, by);
       }
       if constexpr (std::same_as<Record, Operation>) {
-        shift(record.believed_until, by);
+        shift(record.valid_until, by);
         shift(record.release_called, by);
       }
       use(record);

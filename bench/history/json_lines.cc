@@ -39,9 +39,9 @@ class Object {
 
 void describe_name(Object& object, const Operation& it, const Names& names) {
   object.add_text("name", names.text(it.name));
-  if (it.place != Token{}) object.add("place", it.place.value);
+  if (it.waiter != Token{}) object.add("place", it.waiter.value);
   if (it.token != Token{} && !it.saw_the_name()) object.add("token", it.token.value);
-  if (it.believed_until != Instant{}) object.add_time("believed_until", it.believed_until);
+  if (it.valid_until != Instant{}) object.add_time("believed_until", it.valid_until);
   if (!it.saw_the_name()) return;
   object.add("holders", it.seen.holders);
   object.add("waiters", it.seen.waiters);

@@ -49,7 +49,7 @@ enum class Carrier : std::uint8_t {
 struct Offer {
   Instant due;
   Instant began;               // Later by as much as the generator was late.
-  Instant completed = kNever;  // When its client had a saved result that was no error.
+  Instant completed = kNever;  // When its client had a committed result that was no error.
   Ending ending = Ending::kUnknown;
   bool executed = false;  // The service ran a request for it, and no earlier offer shared that one.
   // Only for a renewal that was due when it began: how long its holder waited for a reply, which

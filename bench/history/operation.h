@@ -8,7 +8,7 @@
 
 #include "base/time.h"
 #include "bench/plan/names.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::bench {
 
@@ -20,7 +20,7 @@ enum class Kind : std::uint8_t {
   kAcquireAll,  // One record for each name, in a row.
   kConfirm,
   kRenew,
-  kRelease,  // Of a lease, or of a place in line.
+  kRelease,  // Of a lease, or of a waiter.
   kGet,
   kLast = kGet,
 };
@@ -35,7 +35,7 @@ enum class Outcome : std::uint8_t {
   kBusy,
   kRenewed,
   kReleased,
-  kGone,  // The lease or the place in line had ended.
+  kGone,  // The lease or the waiter had ended.
   kRead,
   kLast = kRead,
 };
@@ -55,10 +55,11 @@ struct Operation {
   Instant began;  // Before `sent` if a renewal had to wait its turn inside the client.
   Instant sent;   // No copy left before this.
   Instant answered = kNever;
-  Instant believed_until;  // Of a grant: where the client's belief in it ended, renewals included.
-  Instant release_called;  // Of a grant: when its holder asked its client to release it, if ever.
-  Token token;             // Granted, presented or seen.
-  Token place;             // In line: given to a kAcquire, or presented by a kConfirm.
+  Instant
+      valid_until;  // Of a grant: where the client's local validity of it ended, renewals included.
+  Instant release_called;    // Of a grant: when its holder asked its client to release it, if ever.
+  Token token;               // Granted, presented or seen.
+  Token waiter;              // The waiter's token: given to a kAcquire, or presented by a kConfirm.
   std::uint32_t client = 0;  // Its identity; zero for a kGet, which needs none.
   NameId name = 0;
   ShortMillis ttl{};

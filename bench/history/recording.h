@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "bench/history/archive.h"
-#include "bench/history/belief_counts.h"
 #include "bench/history/hearing.h"
+#include "bench/history/validity_counts.h"
 #include "bench/plan/plan.h"
 
 namespace tidelock::bench {
@@ -15,7 +15,7 @@ struct Counts {
   std::uint64_t datagrams = 0;  // From the start of the measured time until the last answer.
   std::vector<std::uint64_t> datagrams_by_window;
   std::uint64_t server_datagrams = 0;  // That reached the clients, in the same time as `datagrams`.
-  BeliefCounts beliefs;
+  ValidityCounts beliefs;
   std::uint64_t names_unread = 0;  // A lease's last renewal failed, and so did the final read.
   std::uint64_t preloads_seen_held = 0;
   std::uint64_t preloads_missing = 0;

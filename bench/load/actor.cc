@@ -92,7 +92,7 @@ void Actor::acquire_all(Stub offer, Instant now) {
 void Actor::renew(Stub offer, Held& held, Instant now) {
   OpenOffers& offers = script_.around.offers;
   // The client sends this renewal as urgent, by rule 1 of docs/internals/frontends.md.
-  const bool due = now >= held.holding->belief().until - held.holding->ttl() * 5 / 6;
+  const bool due = now >= held.holding->validity().until - held.holding->ttl() * 5 / 6;
   if (due && !offers.is_open(held.last_renewal)) offers.mark_urgent(offer);
   held.last_renewal = offer;
   endpoint_.recorder().expect_renewal(held.token, now);
@@ -130,7 +130,7 @@ void Actor::release(Stub offer, Held& held, Instant now) {
 
 client::ReplyHandler Actor::offer_auto_renewal(const client::Holding& holding, Instant due,
                                                Instant now) {
-  if (!endpoint_.recorder().expect_automatic_renewal(holding.belief().token, due, now)) return {};
+  if (!endpoint_.recorder().expect_automatic_renewal(holding.validity().token, due, now)) return {};
   const Stub offer = script_.around.offers.open(std::max(std::min(due, now), script_.awake_since),
                                                 now, script_.carrier);
   script_.around.offers.mark_urgent(offer);
@@ -158,9 +158,9 @@ client::Claim Actor::claim_for(Stub offer) {
 
 void Actor::keep(std::shared_ptr<client::Holding> holding, Instant now) {
   pick_held(now);  // So that expired leases do not pile up at a client that never picks one.
-  const Token token = holding->belief().token;
+  const Token token = holding->validity().token;
   if (script_.population.auto_renew) {
-    endpoint_.recorder().lapses().watch(token, holding->belief().until, holding->ttl());
+    endpoint_.recorder().lapses().watch(token, holding->validity().until, holding->ttl());
   }
   Held& held = held_.emplace_back(Held{std::move(holding), token});
   if (!script_.population.hold) return;

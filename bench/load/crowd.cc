@@ -38,7 +38,7 @@ void Household::populate() {
   if (is_lone()) return;
   endpoint.connection().share_by(std::make_unique<Admission>());
   endpoint.socket().enlarge_buffers();
-  endpoint.socket().accept_trains();
+  endpoint.socket().accept_gro_batches();
 }
 
 Crowd::Crowd() : store_(net::now()), alarms_(net::now(), kExpectedAlarms) {}

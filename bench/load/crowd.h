@@ -82,7 +82,7 @@ class Crowd {
   TimingWheel<Alarm> alarms_;
   std::vector<Alarm> ringing_;  // In this turn.
   net::Poller poller_{net::Poller::Idling::kSpinWhenBusy};
-  net::Inbox inbox_ = net::Inbox::for_trains();
+  net::Inbox inbox_ = net::Inbox::for_gro_batches();
   net::Inbox inbox_of_one_{1};  // Spares a lone client the look for a second datagram.
   Duration beat_{};
   Instant woke_at_;

@@ -23,7 +23,7 @@ void enrol(const Member& member, Instant now) {
 bool Enrolment::go_on() {
   constexpr std::size_t kHandshakesAtOnce = 64;
   constexpr std::size_t kRegistrationsAtOnce = 256;  // Of members that share their sockets.
-  constexpr Duration kPatience = 30s;                // For any one client.
+  constexpr Duration kTimeout = 30s;                 // For any one client.
 
   const Instant now = net::now();
   for (; enrolled_ < asked_ && is_registered(members_[enrolled_]); ++enrolled_) {
@@ -32,7 +32,7 @@ bool Enrolment::go_on() {
   if (enrolled_ == members_.size()) return true;
   if (enrolled_ == asked_) last_enrolled_ = now;
   const Household& awaited = *members_[enrolled_].household;
-  if (now > last_enrolled_ + kPatience) {
+  if (now > last_enrolled_ + kTimeout) {
     throw Error("cannot register the clients: {}",
                 awaited.endpoint.channel().complaint()
                     ? "the sequencer rejects their key"

@@ -4,16 +4,16 @@
 
 namespace tidelock::bench {
 
-void Lapses::watch(leases::Token lease, Instant believed_until, Duration ttl) {
-  watched_[lease] = begin_watch(believed_until, ttl);
+void Lapses::watch(leases::Token lease, Instant valid_until, Duration ttl) {
+  watched_[lease] = begin_watch(valid_until, ttl);
 }
 
-Lapses::Watched Lapses::begin_watch(Instant believed_until, Duration ttl) {
+Lapses::Watched Lapses::begin_watch(Instant valid_until, Duration ttl) {
   ++counts_.watched;
-  return {believed_until, ttl};
+  return {valid_until, ttl};
 }
 
-void Lapses::on_belief(leases::Token lease, Instant until, Instant now) {
+void Lapses::on_validity(leases::Token lease, Instant until, Instant now) {
   Watched* found = watched_.find(lease);
   if (found == nullptr) return;
   inspect(*found, now);

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/time.h"
-#include "bench/history/belief_counts.h"
+#include "bench/history/validity_counts.h"
 #include "bench/load/token_table.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::bench {
 
@@ -11,10 +11,10 @@ namespace tidelock::bench {
 // release. It compares times and sets no timer, so it also sees a lapse that a renewal has ended.
 class Lapses {
  public:
-  explicit Lapses(BeliefCounts& counts) : counts_(counts) {}
+  explicit Lapses(ValidityCounts& counts) : counts_(counts) {}
 
-  void watch(leases::Token lease, Instant believed_until, Duration ttl);
-  void on_belief(leases::Token lease, Instant until, Instant now);
+  void watch(leases::Token lease, Instant valid_until, Duration ttl);
+  void on_validity(leases::Token lease, Instant until, Instant now);
   void prefetch(leases::Token lease) const { watched_.prefetch(lease); }
   void reserve(std::size_t leases) { watched_.reserve(leases); }
   void unwatch(leases::Token lease, Instant now);  // Before its release, or when it is dropped.
@@ -24,17 +24,17 @@ class Lapses {
   void pause(Instant now);
   void resume(Instant now) { running_since_ = now; }
 
-  // For a holder that keeps the Watched itself. It inspects that before each change of its belief,
-  // before a pause, and at the end.
+  // For a holder that keeps the Watched itself. It inspects that before each change of its local
+  // validity, before a pause, and at the end.
   struct Watched {
     Instant until = kNever;  // kNever once its lapse has been counted.
     Duration ttl{};
   };
-  [[nodiscard]] Watched begin_watch(Instant believed_until, Duration ttl);
+  [[nodiscard]] Watched begin_watch(Instant valid_until, Duration ttl);
   void inspect(Watched& lease, Instant now);
 
  private:
-  BeliefCounts& counts_;
+  ValidityCounts& counts_;
   TokenTable<Watched> watched_;
   Instant running_since_ = Instant::min();  // kNever during a pause.
 };

@@ -4,8 +4,8 @@
 #include <atomic>
 #include <cstdint>
 
-#include "bench/history/belief_counts.h"
 #include "bench/history/offer.h"
+#include "bench/history/validity_counts.h"
 #include "bench/load/ring.h"
 #include "bench/plan/workload.h"
 
@@ -30,7 +30,7 @@ struct Ledger {
     std::uint64_t keep_alives = 0;
     Duration cpu{};
     Duration busy{};  // All its time, but for its waits.
-    BeliefCounts beliefs;
+    ValidityCounts beliefs;
     std::uint64_t names_unread = 0;
     PreloadSample preloads;
     std::array<char, 512> failure{};

@@ -9,7 +9,8 @@
 
 namespace tidelock::bench {
 
-// The offers that have no saved result yet. Each is filed when it gets one, or when the run ends.
+// The offers that have no committed result yet. Each is filed when it gets one, or when the run
+// ends.
 class OpenOffers {
  public:
   // It is small enough for a handler to hold without allocating, and safe to outlive its offer.
@@ -27,7 +28,7 @@ class OpenOffers {
   [[nodiscard]] bool is_open(Stub stub) const {
     return stub.generation != 0 && entries_[stub.index].generation == stub.generation;
   }
-  // Notes how the offer ended. Only the first saved result counts.
+  // Notes how the offer ended. Only the first committed result counts.
   void end(Stub stub, const client::Reply& reply);
   void give_up();
 

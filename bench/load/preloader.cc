@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kWindow = 32;
 constexpr std::uint32_t kSampleSize = 2000;  // Over all workers.
 constexpr std::size_t kReadWindow = 256;
-constexpr Duration kReadPatience = 20s;
+constexpr Duration kReadTimeout = 20s;
 
 void require_granted(const client::Reply& reply) {
   if (reply.as<leases::GrantedAll>()) return;
@@ -69,7 +69,7 @@ PreloadSample Preloader::look_at_sample() {
 
 std::size_t Preloader::read(std::vector<NameId> names) {
   const Names& all = household_.script.around.plan.names;
-  for (const Instant deadline = net::now() + kReadPatience;
+  for (const Instant deadline = net::now() + kReadTimeout;
        !names.empty() && net::now() < deadline;) {
     const NameId name = names.back();
     names.pop_back();

@@ -97,7 +97,7 @@ Recorder::Pending Recorder::record(const leases::Write& write, Instant now) {
         }
         return pending;
       },
-      [&](const leases::Confirm& confirm) { return use(Kind::kConfirm, confirm.place); },
+      [&](const leases::Confirm& confirm) { return use(Kind::kConfirm, confirm.waiter); },
       [&](const leases::Renew& renew) { return use(Kind::kRenew, renew.lease); },
       [&](const leases::Release& release) { return use(Kind::kRelease, release.handle); },
       [](const auto&) { return Pending{}; }};
@@ -118,7 +118,7 @@ void Recorder::note_use(Token token, Claim& claim, Operation& operation) {
   if (operation.kind == Kind::kConfirm) {
     operation.limit = claim.origin->limit;
     operation.value = claim.origin->value;
-    operation.place = token;
+    operation.waiter = token;
   } else {
     operation.token = token;
   }
@@ -129,7 +129,7 @@ void Recorder::note_use(Token token, Claim& claim, Operation& operation) {
   }
 }
 
-// A keep-alive is a renewal of each lease that it names, and a poll of each place.
+// A keep-alive is a renewal of each lease that it names, and a poll of each waiter.
 Recorder::Pending Recorder::record(const leases::KeepAlive& keep_alive, Instant now) {
   const auto client = static_cast<std::uint32_t>(keep_alive.client.value);
   std::vector<Token>& seated = seated_[{client, keep_alive.group}];
@@ -143,12 +143,12 @@ Recorder::Pending Recorder::record(const leases::KeepAlive& keep_alive, Instant 
   });
   auto draft = std::make_shared<Draft>(filed_);
   const std::size_t named =
-      leases::count_seats(keep_alive.leases) + leases::count_seats(keep_alive.places);
+      leases::count_seats(keep_alive.leases) + leases::count_seats(keep_alive.waiters);
   draft->records.reserve(named);
   draft->seats.reserve(named);
   for (const Kind kind : {Kind::kRenew, Kind::kConfirm}) {
     leases::for_each_seat(
-        kind == Kind::kRenew ? keep_alive.leases : keep_alive.places, [&](leases::Seat seat) {
+        kind == Kind::kRenew ? keep_alive.leases : keep_alive.waiters, [&](leases::Seat seat) {
           Claim* found = claims_.find(seated.at(seat));
           if (found == nullptr) return;
           Operation& use = draft->records.emplace_back(
@@ -161,7 +161,7 @@ Recorder::Pending Recorder::record(const leases::KeepAlive& keep_alive, Instant 
   return {draft->records.empty() ? nullptr : std::move(draft)};
 }
 
-// A waiter whose turn has come is not yet heard from in time: it must still send a Confirm.
+// A waiter whose offer has come is not yet heard from in time: it must still send a Confirm.
 void Recorder::conclude_keep_alive(Draft& draft, const leases::Result& result, Instant now) {
   const auto* answer = std::get_if<leases::KeptAlive>(&result);
   if (answer == nullptr && outcome_of(result) != Outcome::kNotExecuted) return;
@@ -235,7 +235,7 @@ void Recorder::conclude(const std::shared_ptr<Draft>& draft, const leases::Resul
         for (Operation& each : records) grant({draft, &each}, all.tokens.at(each.member), all.ttl);
       },
       [&](const leases::Queued& queued) {
-        if (first.kind == Kind::kAcquire) claim(first.place = queued.place, {draft, &first});
+        if (first.kind == Kind::kAcquire) claim(first.waiter = queued.waiter, {draft, &first});
       },
       [&](const leases::Busy& busy) {
         for (Operation& each : records) {
@@ -249,13 +249,13 @@ void Recorder::conclude(const std::shared_ptr<Draft>& draft, const leases::Resul
 
   const bool ended = first.outcome == Outcome::kReleased || first.outcome == Outcome::kGone;
   if (ended || first.outcome == Outcome::kRenewed) clear_doubt(first.token);
-  if (ended) forget(first.kind == Kind::kConfirm ? first.place : first.token);
+  if (ended) forget(first.kind == Kind::kConfirm ? first.waiter : first.token);
 }
 
 void Recorder::grant(std::shared_ptr<Operation> operation, Token token, leases::Millis ttl) {
   operation->token = token;
   operation->ttl = ShortMillis(ttl.count());
-  if (operation->kind == Kind::kConfirm) forget(operation->place);
+  if (operation->kind == Kind::kConfirm) forget(operation->waiter);
   claim(token, std::move(operation));
 }
 
@@ -265,17 +265,17 @@ void Recorder::claim(Token token, std::shared_ptr<Operation> origin) {
   claim.origin = std::move(origin);
 }
 
-void Recorder::on_belief(const client::Belief& belief, Instant now) {
-  lapses_.on_belief(belief.token, belief.until, now);
-  Claim* found = claims_.find(belief.token);
-  if (found != nullptr) found->believed_until = belief.until;
+void Recorder::on_validity(const client::LocalValidity& validity, Instant now) {
+  lapses_.on_validity(validity.token, validity.until, now);
+  Claim* found = claims_.find(validity.token);
+  if (found != nullptr) found->valid_until = validity.until;
 }
 
 void Recorder::forget(Token lease) {
   const std::optional found = claims_.take(lease);
   if (!found) return;
   const Claim& claim = *found;
-  claim.origin->believed_until = claim.believed_until;
+  claim.origin->valid_until = claim.valid_until;
   if (claim.in_doubt) forgotten_in_doubt_.push_back(claim.name);
   if (claim.renewal_waits_since == kNever) return;
   filed_(unsent_renewal(*claim.origin, lease, claim.renewal_waits_since));

@@ -20,7 +20,7 @@ namespace tidelock::bench {
 // library does of its own accord. A record is filed once nothing can change it any more.
 class Recorder final : public client::Observer {
  public:
-  Recorder(const Filing<Operation>& filed, BeliefCounts& beliefs, const Names& names)
+  Recorder(const Filing<Operation>& filed, ValidityCounts& beliefs, const Names& names)
       : filed_(filed), names_(names), beliefs_(beliefs), lapses_(beliefs) {}
 
   void on_call(nopaxos::CallId call, const leases::Request& request, Instant now) override;
@@ -28,7 +28,7 @@ class Recorder final : public client::Observer {
   void on_answer(nopaxos::CallId call, const leases::Result& result,
                  const nopaxos::Certificate& proof, Instant now) override;
   void on_cancel(nopaxos::CallId call) override;
-  void on_belief(const client::Belief& belief, Instant now) override;
+  void on_validity(const client::LocalValidity& validity, Instant now) override;
 
   // A renewal of this lease begins, though it may have to wait its turn inside the client.
   void expect_renewal(Token lease, Instant now);
@@ -74,12 +74,12 @@ class Recorder final : public client::Observer {
     std::uint8_t own_steps =
         0;  // The rest of the trail is that of operations waiting for this call.
   };
-  // A lease, or a place in line. It has what a renewal needs, to spare that a look at `origin`.
+  // A lease, or a waiter. It has what a renewal needs, to spare that a look at `origin`.
   struct Claim {
     std::shared_ptr<Operation> origin;
     NameId name = 0;
     ShortMillis ttl{};
-    Instant believed_until;
+    Instant valid_until;
     Instant renewal_waits_since = kNever;  // The oldest that has begun, and has not been sent.
     OwnPace pace;
     bool just_named = false;  // By a keep-alive, which the library has yet to announce.
@@ -101,7 +101,7 @@ class Recorder final : public client::Observer {
 
   const Filing<Operation>& filed_;
   const Names& names_;
-  BeliefCounts& beliefs_;
+  ValidityCounts& beliefs_;
   Lapses lapses_;
   client::CallTable<Pending> pending_;
   nopaxos::CallId last_call_;

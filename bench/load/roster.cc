@@ -91,7 +91,7 @@ void Roster::renew(LeaseRow& lease, Stub offer, Instant now) {
 void Roster::release(LeaseRow& lease, Stub offer, Instant now) {
   unwatch(lease, now);
   lease.grant.release_called = now;
-  end_belief(lease, now);
+  end_validity(lease, now);
   CallRow& call = new_call(*lease.client, Kind::kRelease, Cause::kOffered, offer, &lease);
   drop(lease);
   submit(call, kNever, now);
@@ -151,7 +151,7 @@ void Roster::on_granted(CallRow& call, bool is_wanted, const client::Reply& repl
   lease.secret = call.secret;
   lease.grant = call.record;
   if (!is_wanted) return give_back(lease, now);
-  const Instant until = client::believe_until(lease.grant.sent, lease.ttl());
+  const Instant until = client::validity_end(lease.grant.sent, lease.ttl());
   if (script_.population.auto_renew && until - now < lease.ttl() * 2 / 3) {
     return submit(new_call(*call.client, Kind::kRenew, Cause::kLateGrant, call.offer, &lease), now,
                   now);
@@ -161,13 +161,13 @@ void Roster::on_granted(CallRow& call, bool is_wanted, const client::Reply& repl
 }
 
 void Roster::hand_over(LeaseRow& lease, Instant first_sent, Instant now) {
-  const Instant until = client::believe_until(first_sent, lease.ttl());
+  const Instant until = client::validity_end(first_sent, lease.ttl());
   if (until <= now) return give_back(lease, now);
   ClientRow& client = *lease.client;
   std::ignore = pick_held(client, now);  // So that expired leases do not pile up.
   client.held.push_back(&lease);
   ++lease.users;
-  lease.grant.believed_until = until;
+  lease.grant.valid_until = until;
   if (script_.population.auto_renew) {
     lease.watched = true;
     lease.watch = lapses().begin_watch(until, lease.ttl());
@@ -187,28 +187,28 @@ void Roster::on_renewed(LeaseRow& lease, const client::Reply& reply) {
   const Instant now = reply.ended;
   if (lease.is_lost(now)) return;
   if (const auto* renewed = reply.as<leases::Renewed>()) {
-    const Instant until = client::believe_until(reply.first_sent, renewed->ttl);
-    if (until > std::max(lease.until(), now)) believe(lease, until, now);
+    const Instant until = client::validity_end(reply.first_sent, renewed->ttl);
+    if (until > std::max(lease.until(), now)) extend_validity(lease, until, now);
   } else if (reply.failed_as(Reason::kRevoked)) {
     lease.revoked = true;
     leave_seat(lease);
   } else if (reply.failed_as(Reason::kGone)) {
-    end_belief(lease, now);
+    end_validity(lease, now);
   }
   plan_renewal(lease);
 }
 
-void Roster::believe(LeaseRow& lease, Instant until, Instant now) {
-  lease.grant.believed_until = until;
+void Roster::extend_validity(LeaseRow& lease, Instant until, Instant now) {
+  lease.grant.valid_until = until;
   if (!lease.watched) return;
   lapses().inspect(lease.watch, now);
   lease.watch.until = until;
 }
 
-void Roster::end_belief(LeaseRow& lease, Instant now) {
+void Roster::end_validity(LeaseRow& lease, Instant now) {
   lease.ended = true;
   leave_seat(lease);
-  if (now < lease.until()) believe(lease, now, now);
+  if (now < lease.until()) extend_validity(lease, now, now);
 }
 
 void Roster::unwatch(LeaseRow& lease, Instant now) {

@@ -51,8 +51,8 @@ class Roster {
   void on_granted(CallRow& call, bool is_wanted, const client::Reply& reply);
   void hand_over(LeaseRow& lease, Instant first_sent, Instant now);
   void on_renewed(LeaseRow& lease, const client::Reply& reply);
-  void believe(LeaseRow& lease, Instant until, Instant now);
-  void end_belief(LeaseRow& lease, Instant now);
+  void extend_validity(LeaseRow& lease, Instant until, Instant now);
+  void end_validity(LeaseRow& lease, Instant now);
   void unwatch(LeaseRow& lease, Instant now);
   void drop(LeaseRow& lease);
   void let_go(LeaseRow& lease);

@@ -29,8 +29,8 @@ void Roster::leave_seat(LeaseRow& lease) {
   if (std::exchange(lease.seated, false)) client.seats &= ~(std::uint64_t{1} << lease.seat);
   lease.due = kNever;
   if (!lease.named) return;
-  const Duration patience = std::max(kRowSettings.retry_for, 2 * client.waited_in_vain);
-  client.give_up_at = std::min(client.give_up_at, client.keep_alive_sent + patience);
+  const Duration timeout = std::max(kRowSettings.retry_for, 2 * client.waited_in_vain);
+  client.give_up_at = std::min(client.give_up_at, client.keep_alive_sent + timeout);
   store_.wake_by(client, client.give_up_at);
 }
 
@@ -115,8 +115,8 @@ void Roster::send_keep_alive(ClientRow& client, Instant now) {
       [this, &client](leases::Result&& result, Instant at) { on_kept_alive(client, result, at); });
 }
 
-// See Group::on_answer(). The record has what the service said. Belief needs more: that the service
-// kept the very tokens that we have in those seats.
+// See Group::on_answer(). The record has what the service said. Local validity takes more: that the
+// service kept the very tokens that we have in those seats.
 void Roster::on_kept_alive(ClientRow& client, const leases::Result& result, Instant now) {
   const auto* answer = std::get_if<leases::KeptAlive>(&result);
   const auto is_kept = [&](const LeaseRow& lease) {

@@ -47,7 +47,7 @@ struct Sleeper {
 struct LeaseRow : Sleeper {
   [[nodiscard]] leases::Handle handle() const { return {grant.token, secret}; }
   [[nodiscard]] leases::Millis ttl() const { return grant.ttl; }
-  [[nodiscard]] Instant until() const { return grant.believed_until; }
+  [[nodiscard]] Instant until() const { return grant.valid_until; }
   [[nodiscard]] bool is_lost(Instant now) const { return ended || (revoked && now >= until()); }
   [[nodiscard]] bool is_lapsed(Instant now) const { return now >= until() && !is_lost(now); }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::bench {
 

@@ -12,7 +12,7 @@ namespace {
 
 enum Purpose : std::uint8_t { kArrivals = 2, kVictims };  // Surroundings has the first two.
 
-constexpr Duration kDrainPatience = 10s;
+constexpr Duration kDrainTimeout = 10s;
 constexpr int kArrivalsInARow = 32;  // Then even a late worker reads its sockets.
 constexpr int kReturnsInARow = 4;
 constexpr Duration kWakeSpacing = 20us;
@@ -261,7 +261,7 @@ void Worker::apply(const Change& change) {
 
 void Worker::drain() {
   while (tend_returns()) continue;
-  const Instant deadline = std::max(start_ + workload_.length, net::now()) + kDrainPatience;
+  const Instant deadline = std::max(start_ + workload_.length, net::now()) + kDrainTimeout;
   crowd_.turn(net::now());
   for (Household& household : crowd_.households()) {
     if (household.silent() || household.killed) continue;

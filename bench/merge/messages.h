@@ -35,7 +35,7 @@ static_assert(kLongestGathering < Stream::kLongestSilence);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recipe, workload, seed, rate_factor, tag)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Share, index, among)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BeliefCounts, watched, lapsed, least_left)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ValidityCounts, watched, lapsed, least_left)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, datagrams, datagrams_by_window, server_datagrams,
                                    beliefs, names_unread, preloads_seen_held, preloads_missing,
                                    steal_percent, busy, busiest, keep_alives)

@@ -11,7 +11,7 @@
 #include "bench/plan/plan.h"
 #include "bench/plan/random.h"
 #include "bench/plan/zipf.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::bench {
 

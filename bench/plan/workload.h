@@ -168,7 +168,7 @@ struct Workload {
   [[nodiscard]] double automatic_renewal_rate(const Population& population) const;
   [[nodiscard]] double expected_operations() const;  // The preload's too.
   // Whether its faults strike all proxies, or a majority of the replicas at once. Only then may a
-  // running holder's belief lapse.
+  // running holder's local validity lapse.
   [[nodiscard]] bool has_outage() const;
   // Whether the faults keep most proxies out of service at `time`. A proxy that has been out for
   // `limit` no longer counts as one.

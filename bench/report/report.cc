@@ -85,7 +85,7 @@ void add_findings(const Report& report, Json& out) {
   out["live_leases_lost"] = findings.live_leases_lost;
   out["known_late_expiries"] = findings.known_late_expiries;
   out["names_unread"] = report.recording.facts.counts.names_unread;
-  const BeliefCounts& beliefs = report.recording.facts.counts.beliefs;
+  const ValidityCounts& beliefs = report.recording.facts.counts.beliefs;
   out["beliefs_lapsed"] = beliefs.lapsed;
   out["holders_watched"] = beliefs.watched;
   out["least_belief_left_ms"] =

@@ -23,7 +23,7 @@ namespace tidelock::bench {
 namespace {
 
 constexpr Duration kLibrarysWait = 1min;  // That of Watch::next().
-constexpr Duration kCatchUpPatience = 30s;
+constexpr Duration kCatchUpTimeout = 30s;
 constexpr std::uint32_t kOpenedPerSecond = 40'000;
 
 // A socket, and the library's reader over it.
@@ -82,7 +82,7 @@ class Gallery {
         next(watchers_.back(), now, now);
       }
       if (stage == Audience::Stage::kCatchingUp && !std::exchange(catching_up_, true)) {
-        give_up_at = now + kCatchUpPatience;
+        give_up_at = now + kCatchUpTimeout;
         for (Line& line : lines_) line.reader.stop_waiting(line.due_at = now);
       }
     }

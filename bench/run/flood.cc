@@ -7,7 +7,7 @@
 
 #include "bench/plan/draws.h"
 #include "bench/plan/plan.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "net/clock.h"
 #include "net/inbox.h"
 #include "protocol/client_messages.h"

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "bench/report/figures.h"
 
 namespace tidelock::bench {

@@ -21,11 +21,11 @@ namespace {
 
 constexpr Duration kLongestSetup = 5min;  // It adds to the TTL of the preloaded leases.
 constexpr Duration kNotice = 20ms;        // For the workers to learn of the start.
-constexpr Duration kStatusPatience = 20ms;
+constexpr Duration kStatusTimeout = 20ms;
 constexpr Duration kStatusInterval = 50ms;
 constexpr Duration kReturnInterval = 10ms;  // While a replica's return is being timed.
 constexpr Duration kDiskInterval = 250ms;
-constexpr Duration kLastReturnPatience = 30s;
+constexpr Duration kLastReturnTimeout = 30s;
 
 volatile std::sig_atomic_t interrupted = 0;
 
@@ -72,15 +72,15 @@ Run supervise(server::LocalCluster& cluster, Fleet& fleet, const Workload& workl
   const Instant end = start + workload.length;
   Instant last_read;
   Instant weigh_at;
-  while (!fleet.finished() || (!saboteur.finished() && net::now() < end + kLastReturnPatience)) {
-    // Asking may take all its patience, which must not make the next step late.
+  while (!fleet.finished() || (!saboteur.finished() && net::now() < end + kLastReturnTimeout)) {
+    // Asking may take all its timeout, which must not make the next step late.
     const Instant now = net::now();
     const Instant edge = now < start ? start : now < end ? end : kNever;
     const Instant step = std::min(saboteur.next_step(), edge);
-    const bool hurried = step > now && step < now + kStatusPatience;
-    const server::ClusterStatus status = cluster.status(hurried ? step - now : kStatusPatience);
+    const bool hurried = step > now && step < now + kStatusTimeout;
+    const server::ClusterStatus status = cluster.status(hurried ? step - now : kStatusTimeout);
     saboteur.observe(status);
-    meter.read(status, last_read >= start - kStatusPatience && last_read < end - kStatusPatience);
+    meter.read(status, last_read >= start - kStatusTimeout && last_read < end - kStatusTimeout);
     last_read = now;
     if (hurried) sleeper.until(step);
     saboteur.act();

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "bench/report/figures.h"
 #include "bench/run/starver.h"
 

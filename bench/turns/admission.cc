@@ -115,7 +115,7 @@ std::size_t Admission::window(Priority priority) const {
 }
 
 std::size_t Admission::stale_window() const {
-  const Window& window = windows_.ordinary;
+  const SendWindow& window = windows_.ordinary;
   const Duration shortest = std::max(std::ranges::min(shortest_writes_), least_round_trip_);
   const Duration held = 2 * shortest + kSpareQueue;
   return std::max<std::size_t>(window.answers() * held / window.period, kLeastWindow / 16);
@@ -129,7 +129,7 @@ void Admission::note_round_trip(Duration round_trip) {
 }
 
 void Admission::note_answer(Priority priority, Duration advised_wait, Instant now) {
-  Window& window = windows_[priority];
+  SendWindow& window = windows_[priority];
   const Duration period = std::max(advised_wait + 2 * least_round_trip_, kLeastPeriod);
   if (window.answered == 0) window = {now, period};
   if (const Duration elapsed = now - window.began_at; elapsed >= std::min(window.period, period)) {

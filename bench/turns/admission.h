@@ -40,7 +40,7 @@ class Admission final : public client::Turns {
   using Uncounted = boost::intrusive::constant_time_size<false>;
   using Line = boost::intrusive::list<Applicant::ListPlace, Uncounted>;
   // It holds the calls that are answered in one period.
-  struct Window {
+  struct SendWindow {
     Instant began_at;
     Duration period = 1ns;
     std::size_t answered = 0;
@@ -57,7 +57,7 @@ class Admission final : public client::Turns {
   [[nodiscard]] std::size_t window(Priority priority) const;
   [[nodiscard]] std::size_t stale_window() const;
 
-  nopaxos::ByPriority<Window> windows_;
+  nopaxos::ByPriority<SendWindow> windows_;
   boost::intrusive::multiset<Applicant::SetPlace, Uncounted> urgent_line_;
   Line fresh_line_;
   std::map<Instant, Line> stale_lines_;  // By their deadlines, roughly. Some may be empty.

@@ -10,8 +10,8 @@ import (
 const Shared = 1000
 
 const (
-	// Of a turn whose grant came late. A waiter that never hears in time must not keep the name.
-	maxTurnRenewals = 8
+	// Of an offer whose grant came late. A waiter that never hears in time must not keep the name.
+	maxOfferRenewals = 8
 
 	widestWait = 365 * 24 * time.Hour // No cluster allows a longer one.
 
@@ -19,7 +19,8 @@ const (
 	// A whole fleet may be waiting for a new cluster to begin granting.
 	longestPauseInQuarantine = time.Second
 
-	// With this victim, a preemptor whose place has ended gets another, and revokes nobody.
+	// With this victim, a preemptor that has lost its place in the wait queue gets another, and
+	// revokes nobody.
 	noNewVictim = ^Token(0)
 )
 
@@ -52,12 +53,12 @@ func (t terms) mayBeValid() bool {
 	return millisRoundedUp(t.TTL) >= 100 && t.TTL <= 365*24*time.Hour && t.Limit <= Shared && len(t.Value) <= 256
 }
 
-// Acquire waits in line, first come first served, until the name is granted or ctx ends, through
-// outages too. After that ctx has no bearing on the lease.
+// Acquire waits, first come first served, until the name is granted or ctx ends, through outages
+// too. After that ctx has no bearing on the lease.
 // A name is 1 to 255 bytes of printable ASCII without spaces.
 //
-// A Client has one lease or one place in line for a name, whichever goroutine asks. A second call
-// stays out of the line until the first has let go, behind any earlier such call. Use two Clients to
+// A Client has one lease or one waiter for a name, whichever goroutine asks. A second call stays out
+// of the wait queue until the first has let go, behind any earlier such call. Use two Clients to
 // count as two.
 func (c *Client) Acquire(ctx context.Context, name string, options Options) (*Lease, error) {
 	first, leave := c.rivals.enter(name)
@@ -88,34 +89,35 @@ func (w *waiter) wait(ctx context.Context, name string) (*Lease, error) {
 		// A second preempt that names no victim would revoke whoever has been granted the name since.
 		revokes := w.preempts && (w.victim != nil || w.effect == effectNone)
 		if revokes {
-			c.outwaitOwnPlace(ctx, name)
+			c.outwaitEndedWaits(ctx, name)
 			op = preempt{asked, w.victim}
 		} else if w.effect == effectMaybe {
-			return nil, w.lostTurn
+			return nil, w.lostOffer
 		} else if w.preempts {
 			op = preempt{asked, optional(noNewVictim)}
 		}
-		leases, place, err := w.ask(ctx, newWrite(op))
+		leases, joined, err := w.ask(ctx, newWrite(op))
 		if revokes {
 			w.effect = most(w.effect, effectOf(err))
 		}
 		if revokes && w.effect == effectDone && errors.Is(err, ErrBusy) {
-			revokes = false // It has had a place, and its victim has been replaced since.
-			leases, place, err = w.ask(ctx, newWrite(preempt{asked, optional(noNewVictim)}))
+			revokes = false // It has been queued, and its victim has been replaced since.
+			leases, joined, err = w.ask(ctx, newWrite(preempt{asked, optional(noNewVictim)}))
 		}
 		if w.preempts && !revokes && errors.Is(err, ErrBusy) {
-			// This client has a reserved place or a lease there already, so the preemptor goes to the back.
-			leases, place, err = w.ask(ctx, newWrite(asked))
+			// This client has a reserved waiter or a lease there already, so the preemptor goes to the
+			// back.
+			leases, joined, err = w.ask(ctx, newWrite(asked))
 		}
-		if place != nil {
-			leases, err = w.standInLine(ctx, name, *place)
+		if joined != nil {
+			leases, err = w.stayQueued(ctx, name, *joined)
 		}
 		if err == nil {
 			return leases[0], nil
 		}
-		// It is in its own way, or missed its turn, or heard of its grant too late.
+		// It is in its own way, or missed its offer, or heard of its grant too late.
 		missed := errors.Is(err, ErrBusy) || errors.Is(err, ErrGone) || errors.Is(err, ErrTooLate)
-		if revokes && place == nil && errors.Is(err, ErrBusy) {
+		if revokes && joined == nil && errors.Is(err, ErrBusy) {
 			missed = false // The name is cordoned, or the victim has gone.
 		}
 		if isQuarantine(err) {
@@ -129,8 +131,8 @@ func (w *waiter) wait(ctx context.Context, name string) (*Lease, error) {
 		} else if isSilence(err) || isQuarantine(err) {
 			err.(*Error).cause = ctx.Err()
 		}
-		if w.lostTurn != nil {
-			w.lostTurn.cause, err = ctx.Err(), w.lostTurn
+		if w.lostOffer != nil {
+			w.lostOffer.cause, err = ctx.Err(), w.lostOffer
 		}
 		return nil, err
 	}
@@ -170,27 +172,27 @@ type waiter struct {
 	preempts bool
 	effect   effect
 	victim   *Token
-	// A turn that it won too late, or may have won. If it then gets nothing, this is how it ends,
+	// An offer that it won too late, or may have won. If it then gets nothing, this is how it ends,
 	// since any other failure would say that it had never held the name.
-	lostTurn *Error
+	lostOffer *Error
 
-	patience  keyPatience
+	timeout   keyRetry
 	awaitsKey bool // The latest write was denied, and the key file may be about to change.
 }
 
-type placeInLine struct {
+type queuedWaiter struct {
 	Handle
 	ahead uint16
 }
 
-func (w *waiter) ask(ctx context.Context, t *task) ([]*Lease, *placeInLine, error) {
+func (w *waiter) ask(ctx context.Context, t *task) ([]*Lease, *queuedWaiter, error) {
 	t.waits = true
-	leases, place, err := w.client.ask(ctx, t, w.options)
-	w.awaitsKey = w.patience.bears(ctx, err)
-	if errors.Is(err, ErrUnknown) || (errors.Is(err, ErrTooLate) && w.lostTurn == nil) {
-		w.lostTurn = err.(*Error)
+	leases, joined, err := w.client.ask(ctx, t, w.options)
+	w.awaitsKey = w.timeout.bears(ctx, err)
+	if errors.Is(err, ErrUnknown) || (errors.Is(err, ErrTooLate) && w.lostOffer == nil) {
+		w.lostOffer = err.(*Error)
 	}
-	return leases, place, err
+	return leases, joined, err
 }
 
 func isSilence(err error) bool { return errors.Is(err, ErrNotExecuted) || errors.Is(err, ErrUnknown) }
@@ -202,8 +204,8 @@ func waitIsOver(ctx context.Context) error {
 	return &Error{Code: ErrBusy, Message: "the wait was over before the name could be had", cause: ctx.Err()}
 }
 
-// ask makes a write that ends in leases, or in a place in line, or in an error.
-func (c *Client) ask(ctx context.Context, t *task, options Options) ([]*Lease, *placeInLine, error) {
+// ask makes a write that ends in leases, or in a waiter, or in an error.
+func (c *Client) ask(ctx context.Context, t *task, options Options) ([]*Lease, *queuedWaiter, error) {
 	if !hasSafeClock {
 		return nil, nil, errNoSafeClock()
 	}
@@ -214,8 +216,8 @@ func (c *Client) ask(ctx context.Context, t *task, options Options) ([]*Lease, *
 	return c.take(ctx, t, r, firstSent, options)
 }
 
-// take makes leases, a place in line or an error of the result of t.
-func (c *Client) take(ctx context.Context, t *task, r result, firstSent Instant, options Options) ([]*Lease, *placeInLine, error) {
+// take makes leases, a waiter or an error of the result of t.
+func (c *Client) take(ctx context.Context, t *task, r result, firstSent Instant, options Options) ([]*Lease, *queuedWaiter, error) {
 	won := handlesWon(t.op, r)
 	var ttl time.Duration
 	switch r := r.(type) {
@@ -226,14 +228,14 @@ func (c *Client) take(ctx context.Context, t *task, r result, firstSent Instant,
 	case grantedAll:
 		ttl = r.TTL
 	case queued:
-		return nil, &placeInLine{won[0], r.Ahead}, nil
+		return nil, &queuedWaiter{won[0], r.Ahead}, nil
 	default:
 		return nil, nil, errorOf(r)
 	}
 
-	until := believeUntil(firstSent, ttl)
-	// A late grant leaves too little time for its first renewal. A ticket or a turn in line is for one use,
-	// so a grant for one is renewed rather than given back, even if later renewals are left to the user.
+	until := validityEnd(firstSent, ttl)
+	// A late grant leaves too little time for its first renewal. A ticket or an offer is for one use, so a
+	// grant for one is renewed rather than given back, even if later renewals are left to the user.
 	_, spends := spentBy(t.op)
 	forOneUse := spends || (t.waits && ctx.Err() == nil)
 	var notRenewed error
@@ -244,7 +246,7 @@ func (c *Client) take(ctx context.Context, t *task, r result, firstSent Instant,
 			if options.ManualRenewal {
 				inDoubt = 0
 			}
-			until, notRenewed = c.renewTurn(ctx, won[0], until, inDoubt)
+			until, notRenewed = c.renewOffer(ctx, won[0], until, inDoubt)
 		} else if spends {
 			var renewedUntil Instant
 			renewedUntil, notRenewed = c.Renew(ctx, won[0], 0)
@@ -272,16 +274,16 @@ func (c *Client) take(ctx context.Context, t *task, r result, firstSent Instant,
 	return leases, nil, nil
 }
 
-// renewTurn gives the new end of belief, and any refusal. Another outage may meet the renewal, so it is
-// resolved while the wait lasts, and repeated if it leaves too little time.
-func (c *Client) renewTurn(ctx context.Context, lease Handle, until Instant, tooLittle time.Duration) (Instant, error) {
-	for tries := 0; tries < maxTurnRenewals && ctx.Err() == nil && c.open.Err() == nil; tries++ {
+// renewOffer gives the new end of local validity, and any refusal. Another outage may meet the renewal,
+// so it is resolved while the wait lasts, and repeated if it leaves too little time.
+func (c *Client) renewOffer(ctx context.Context, lease Handle, until Instant, tooLittle time.Duration) (Instant, error) {
+	for tries := 0; tries < maxOfferRenewals && ctx.Err() == nil && c.open.Err() == nil; tries++ {
 		t := newUrgentWrite(renew{Lease: lease})
 		t.waits = true
 		r, firstSent, err := c.session.run(ctx, t)
 		done, err := expect[renewed](r, err)
 		if err == nil {
-			until = most(until, believeUntil(firstSent, done.TTL))
+			until = most(until, validityEnd(firstSent, done.TTL))
 		}
 		if until.Sub(Now()) > tooLittle || (err != nil && !isSilence(err)) {
 			return until, err

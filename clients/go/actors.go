@@ -14,7 +14,7 @@ type Actor struct {
 	Time      time.Time // On the sequencer's clock. A holder's or a waiter's is a whole second.
 }
 
-// A Waiter is in a name's line.
+// A Waiter is in a name's wait queue.
 type Waiter struct {
 	Place Token // It fences nothing.
 	By    Actor
@@ -34,13 +34,13 @@ type (
 		Info    NameInfo
 		Holders []actor
 		Waiters []struct {
-			Place Token
-			By    actor
+			Waiter Token
+			By     actor
 		}
 	}
 )
 
-// Waiters gives only waiters: those whose places are above after. Page on as for GetAfter.
+// Waiters gives only waiters: those whose Place is above after. Page on as for GetAfter.
 func (c *Client) Waiters(ctx context.Context, name string, after Token) (NameInfo, error) {
 	found, err := expect[inspected](c.session.read(ctx, inspect{get{name, after}, true}))
 	return found.info(), err
@@ -57,7 +57,7 @@ func (found inspected) info() NameInfo {
 		found.Info.Holders[i].By, found.Info.Holders[i].InGang = texts.of(by), by.InGang
 	}
 	for _, each := range found.Waiters {
-		found.Info.Waiters = append(found.Info.Waiters, Waiter{each.Place, texts.of(each.By)})
+		found.Info.Waiters = append(found.Info.Waiters, Waiter{each.Waiter, texts.of(each.By)})
 	}
 	return found.Info.withCordon()
 }

@@ -62,7 +62,7 @@ func (c *Client) Adopt(ctx context.Context, saved SavedHandle, options Options) 
 
 // adopt also gives the write that has spent the saved handle, if one has.
 func (c *Client) adopt(ctx context.Context, op adopt, options Options) (_ *Lease, spent *task, _ error) {
-	var patience keyPatience
+	var timeout keyRetry
 	c.adoptions.Add(1)
 	defer c.adoptions.Add(-1)
 	urgentAt := never // Until it has a ticket.
@@ -81,7 +81,7 @@ func (c *Client) adopt(ctx context.Context, op adopt, options Options) (_ *Lease
 		pending, isPending := r.(adoptionPending)
 		_, failure := expect[adoptionPending](r, err)
 		switch {
-		case patience.bears(ctx, failure):
+		case timeout.bears(ctx, failure):
 		case err == nil && !isPending:
 			leases, _, err := c.take(ctx, t, r, firstSent, options)
 			lease, err := only(leases, err)

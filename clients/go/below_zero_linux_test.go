@@ -41,7 +41,7 @@ func TestAClockBelowZeroChangesNothing(t *testing.T) {
 	}
 	equal(t, Now() < 0, true)
 	c := connect(t, patient(t))
-	equal(t, c.renewAll(ctx, []Handle{{}}) < Now(), true) // A failed renewal is no ground for belief.
+	equal(t, c.renewAll(ctx, []Handle{{}}) < Now(), true) // A failed renewal is no ground for local validity.
 	t.Run("Renewals", TestALeaseRenewsItselfUntilItIsCutOff)
 }
 

@@ -32,7 +32,7 @@ func TestAnAlarmEndsNeitherARenewedSpellNorALaterOne(t *testing.T) {
 
 	c.sentry.cancelUpTo(lease.doubtAt(), causeInDoubt) // As if it had read this just before a renewal.
 	second := lease.Context()
-	c.sentry.patrol()
+	c.sentry.check()
 	equal(t, []any{first.Err(), second.Err()}, []any{context.Canceled, nil})
 }
 

@@ -95,8 +95,9 @@ const (
 	deferredOverRate
 )
 
-// provesSaved is true if the leader and a majority voted alike, in its view, for a log with its slot.
-func (c certificate) provesSaved(m members) bool {
+// provesCommitted is true if the leader and a majority voted alike, in its view, for a log with its
+// slot.
+func (c certificate) provesCommitted(m members) bool {
 	voters := map[uint8]bool{}
 	for _, v := range c.Votes {
 		alike := v.View == c.View && v.Slot == c.Votes[0].Slot && v.Digest == c.Votes[0].Digest

@@ -99,7 +99,7 @@ func (c *Client) Renew(ctx context.Context, lease Handle, ttl time.Duration) (In
 	if err != nil {
 		return longAgo, err
 	}
-	return believeUntil(firstSent, done.TTL), nil
+	return validityEnd(firstSent, done.TTL), nil
 }
 
 // Release gives up a detached lease, or a ticket. The end of ctx only stops the wait for its result.

@@ -180,7 +180,7 @@ func TestALapsedLeaseThatIsRenewedHasANewContext(t *testing.T) {
 	equal(t, []any{before.Err(), lease.Context().Err()}, []any{context.Canceled, nil})
 }
 
-func TestBeliefCountsFromTheFirstCopyAndOnlyOneTakesEffect(t *testing.T) {
+func TestValidityCountsFromTheFirstCopyAndOnlyOneTakesEffect(t *testing.T) {
 	c, network := behindRelay(t, patient(t))
 	network.loseAnswers.Store(true)
 	acquired := later(func() (*Lease, error) { return c.TryAcquire(ctx, t.Name(), long) })
@@ -188,7 +188,7 @@ func TestBeliefCountsFromTheFirstCopyAndOnlyOneTakesEffect(t *testing.T) {
 	executed, copies := Now(), network.requests.Load()
 	eventually(t, func() bool { return network.requests.Load() > copies+4 })
 	network.loseAnswers.Store(false)
-	equal(t, must(acquired()).SafeUntil() < believeUntil(executed, long.TTL), true)
+	equal(t, must(acquired()).SafeUntil() < validityEnd(executed, long.TTL), true)
 }
 
 func TestAWriteThatNeverArrivedIsResolvedAsNotExecuted(t *testing.T) {

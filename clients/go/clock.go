@@ -18,7 +18,7 @@ const (
 	longAgo = -never
 )
 
-// errNoSafeClock refuses a call that would give its caller a belief.
+// errNoSafeClock refuses a call that would make a lease locally valid.
 func errNoSafeClock() error {
 	return &Error{Code: ErrUnsupported, Message: "nothing was done: this client cannot hold a lease on " + runtime.GOOS +
 		", where it knows of no clock that counts a suspension and is never slewed; hold leases on Linux"}

@@ -10,7 +10,7 @@ import (
 // hasSafeClock is a variable only so that tests can play another system.
 var hasSafeClock = true
 
-// Now reads the clock that beliefs rest on.
+// Now reads the clock that local validity rests on.
 func Now() Instant { return nowFrom(readClock) }
 
 // CLOCK_BOOTTIME and CLOCK_MONOTONIC are slewed alike, so they differ by just the time suspended.

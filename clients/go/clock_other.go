@@ -5,7 +5,7 @@ package tidelock
 import "time"
 
 // Go's monotonic clock may be slewed, and may stand still in a suspension. It will do for retries,
-// but not for beliefs.
+// but not for local validity.
 const hasSafeClock = false
 
 var start = time.Now()

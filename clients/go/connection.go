@@ -26,14 +26,14 @@ type connection struct {
 	sourcePort
 	channel      *seal.Channel
 	dispatcher   *dispatcher
-	waiters      map[Token]*place
-	gangTurns    map[Token]chan struct{} // By the token of a waiting gang's lease.
+	waiters      map[Token]*waiterSeat
+	gangOffers   map[Token]chan struct{} // By the token of a waiting gang's lease.
 	holders      map[Token]*upkeep
 	rejectedAt   Instant // Never, unless it has been rejected and not welcomed.
 	keyChangedAt Instant
 	keyProblem   string // Why the key file is being ignored, or empty.
 
-	releasePatience keyPatience // Of all releases, or a dead key would delay each batch anew.
+	releaseTimeout keyRetry // Of all releases, or a dead key would delay each batch anew.
 }
 
 func dial(config Config) (*connection, error) {
@@ -60,7 +60,7 @@ func dial(config Config) (*connection, error) {
 		sourcePort: sourcePort{socket: socket, probeAt: never, heardAt: longAgo},
 		closed:     make(chan struct{}), loop: loop{now: longAgo, wakeAt: never},
 		channel: seal.NewChannel(key, randomBytes(), seal.FirstHello(uint64(randomOpaque()))),
-		waiters: map[Token]*place{}, gangTurns: map[Token]chan struct{}{},
+		waiters: map[Token]*waiterSeat{}, gangOffers: map[Token]chan struct{}{},
 		holders: map[Token]*upkeep{}, rejectedAt: never, keyChangedAt: longAgo,
 	}
 	frontends := newFrontendList(knownFrontends{}, uint64(randomOpaque()))
@@ -98,11 +98,11 @@ func (c *connection) cancel(call *uint64) {
 
 func (c *connection) onNotice(n notice) {
 	switch n := n.(type) {
-	case yourTurn:
-		if waiter := c.waiters[n.Place]; waiter != nil {
-			nudge(waiter.turn)
-		} else if turn := c.gangTurns[n.Place]; turn != nil {
-			nudge(turn)
+	case offerNotice:
+		if waiter := c.waiters[n.Waiter]; waiter != nil {
+			nudge(waiter.offer)
+		} else if offer := c.gangOffers[n.Waiter]; offer != nil {
+			nudge(offer)
 		}
 	case renewNow:
 		if holder := c.holders[n.Lease]; holder != nil {

@@ -13,10 +13,10 @@ const (
 	maxDeferral      = 200 * time.Millisecond // Rules 5 and 6.
 )
 
-// A dispatcher sends each call to one frontend until the call has an answer that is proven saved.
-// The frontend deals with failovers and with losses behind it, so the dispatcher sends a call again
-// only when the frontend has neither answered nor deferred it in time. The numbered rules are those
-// of docs/internals/protocol.md.
+// A dispatcher sends each call to one frontend until the call has an answer that is proven
+// committed. The frontend deals with failovers and with losses behind it, so the dispatcher sends a
+// call again only when the frontend has neither answered nor deferred it in time. The numbered rules
+// are those of docs/internals/protocol.md.
 //
 // A dispatcher has no socket, goroutine or clock. After any other method its host calls advance, and
 // again at the time which advance returns.
@@ -225,7 +225,7 @@ func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) 
 			}
 		case certificate:
 			d.serversAreTooOld = len(d.members.Voters) == 0
-			proven, d.provenSlot = message.provesSaved(d.members), message.Slot
+			proven, d.provenSlot = message.provesCommitted(d.members), message.Slot
 		case pulled:
 			if d.onPulled != nil {
 				d.onPulled(message)

@@ -28,7 +28,7 @@ func TestAnAdoptionWhoseFirstAnswerIsLostForLongKeepsItsLease(t *testing.T) {
 	failsAs(t, errOf(adopted()), nil)
 }
 
-func TestAPreemptorThatJoinsTheLineAgainRevokesNobody(t *testing.T) {
+func TestAPreemptorThatJoinsTheQueueAgainRevokesNobody(t *testing.T) {
 	runner, first, second := connect(t, patient(t)), connect(t, patient(t)), connect(t, patient(t))
 	victim := must(runner.Acquire(ctx, t.Name(), forAnHour))
 	sooner := later(func() (*Lease, error) { return first.Preempt(ctx, t.Name(), 0, forAnHour) })
@@ -37,27 +37,27 @@ func TestAPreemptorThatJoinsTheLineAgainRevokesNobody(t *testing.T) {
 	awaitCounts(t, runner, 1, 2)
 	failsAs(t, victim.Release(ctx), nil)
 	won := must(sooner())
-	endPlaceOf(t, second)
+	endWaiterOf(t, second)
 	awaitCounts(t, runner, 1, 1)
 	failsAs(t, won.Renew(ctx, 0), nil)
 	failsAs(t, won.Release(ctx), nil)
 	must(last())
 }
 
-func endPlaceOf(t *testing.T, c *Client) {
-	var place Handle
+func endWaiterOf(t *testing.T, c *Client) {
+	var joined Handle
 	eventually(t, func() bool {
 		c.session.do(func() {
 			for _, p := range c.session.waiters {
-				place = p.handle
+				joined = p.handle
 			}
 		})
-		return place != Handle{}
+		return joined != Handle{}
 	})
-	failsAs(t, c.Release(ctx, place), nil)
+	failsAs(t, c.Release(ctx, joined), nil)
 }
 
-func TestAPreemptorThatJoinsTheLineAgainIsStillFirst(t *testing.T) {
+func TestAPreemptorThatJoinsTheQueueAgainIsStillFirst(t *testing.T) {
 	runner, preemptor, waiter := connect(t, patient(t)), connect(t, patient(t)), connect(t, patient(t))
 	victim := must(runner.Acquire(ctx, t.Name(), forAnHour))
 	briefly := func(lease *Lease, err error) (Token, error) {
@@ -69,7 +69,7 @@ func TestAPreemptorThatJoinsTheLineAgainIsStillFirst(t *testing.T) {
 	waited := later(func() (Token, error) { return briefly(waiter.Acquire(ctx, t.Name(), forAnHour)) })
 	preempted := later(func() (Token, error) { return briefly(preemptor.Preempt(ctx, t.Name(), 0, forAnHour)) })
 	awaitCounts(t, runner, 1, 2)
-	endPlaceOf(t, preemptor)
+	endWaiterOf(t, preemptor)
 	awaitCounts(t, runner, 1, 2)
 	failsAs(t, victim.Release(ctx), nil)
 	equal(t, must(preempted()) < must(waited()), true)
@@ -85,7 +85,7 @@ func TestAPreemptorOutwaitsItsClientsCancelledWait(t *testing.T) {
 	network.loseRequests.Store(true)
 	cancel()
 	equal(t, errOf(waited()) != nil, true)
-	c.session.do(func() { // The place's release is held up, as if it had been lost.
+	c.session.do(func() { // The waiter's release is held up, as if it had been lost.
 		for _, write := range c.session.window.all() {
 			if write.releases() {
 				write.rested = true

@@ -11,11 +11,11 @@ func TestAnEndlessWaitKeepsItsPlaceBeyondTheMaxWaitOfItsFile(t *testing.T) {
 	config.MaxWait = 100 * time.Millisecond
 	waiter, held := connect(t, config), must(holder.Acquire(ctx, t.Name(), long))
 	granted := later(func() (*Lease, error) { return waiter.Acquire(ctx, t.Name(), long) })
-	places := func() []Waiter { return must(holder.Waiters(ctx, t.Name(), 0)).Waiters }
+	waiters := func() []Waiter { return must(holder.Waiters(ctx, t.Name(), 0)).Waiters }
 	var first []Waiter
-	eventually(t, func() bool { first = places(); return len(first) > 0 })
+	eventually(t, func() bool { first = waiters(); return len(first) > 0 })
 	time.Sleep(5 * config.MaxWait)
-	equal(t, places(), first)
+	equal(t, waiters(), first)
 	failsAs(t, held.Release(ctx), nil)
 	failsAs(t, must(granted()).Release(ctx), nil)
 }

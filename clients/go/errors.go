@@ -9,7 +9,7 @@ func (c Code) Error() string { return string(c) }
 
 // After any of these, the call has left nothing behind, and never will.
 const (
-	ErrBusy        Code = "busy"         // Others hold the name or are ahead in line, or it is cordoned.
+	ErrBusy        Code = "busy"         // Others hold the name or are ahead in the wait queue, or it is cordoned.
 	ErrGone        Code = "gone"         // The lease or ticket has ended, or the handle is wrong.
 	ErrRevoked     Code = "revoked"      // The lease runs to its deadline and no further.
 	ErrFull        Code = "full"         // One of the service's tables, or a quota, is at its limit.
@@ -28,7 +28,8 @@ const (
 	// ErrTooLate means that the grant took longer than its TTL to arrive. It is being released.
 	ErrTooLate Code = "too_late"
 	// ErrStaleGrant means that the grant's token is not above one that this client had before it asked.
-	// So the cluster has lost saved writes, and somebody else may hold the name. It is being released.
+	// So the cluster has lost committed writes, and somebody else may hold the name. It is being
+	// released.
 	ErrStaleGrant Code = "stale_grant"
 	// ErrUnknown means that the call may have taken effect, or may yet. Until the client is closed
 	// it goes on asking, and gives back any lease that turns out to have been granted. After Adopt,

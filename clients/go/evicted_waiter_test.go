@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestATurnThatAnEvictedWaiterWonIsGivenBack(t *testing.T) {
+func TestAnOfferThatAnEvictedWaiterWonIsGivenBack(t *testing.T) {
 	for name, waitsOn := range map[string]bool{"waiting": true, "cancelled": false} {
 		waitsOn := waitsOn
 		t.Run(name, func(t *testing.T) {
@@ -18,7 +18,7 @@ func TestATurnThatAnEvictedWaiterWonIsGivenBack(t *testing.T) {
 			defer cancel()
 			ended := make(chan error, 1)
 			go func() { ended <- errOf(c.Acquire(wait, t.Name(), forAnHour)) }()
-			var waiter *place
+			var waiter *waiterSeat
 			for ; waiter == nil && wait.Err() == nil; time.Sleep(time.Millisecond) {
 				c.session.do(func() {
 					for _, waiter = range c.session.waiters {
@@ -27,7 +27,7 @@ func TestATurnThatAnEvictedWaiterWonIsGivenBack(t *testing.T) {
 			}
 			network.loseAnswers.Store(true)
 			failsAs(t, first.Release(ctx), nil)
-			nudge(waiter.turn)
+			nudge(waiter.offer)
 			awaitCounts(t, observer, 1, 0)
 			if !waitsOn {
 				cancel()

@@ -72,8 +72,9 @@ const (
 )
 
 // AcquireGang adds up to 16,384 names to this exclusive lease, all or none, each with a token of its own.
-// It waits in their lines until ctx ends. From then on they are safe, renewed, transferred and released with the
-// lease. A lease can have one gang. After ErrUnknown, call again with the same names, or release the lease.
+// It stays in their wait queues until ctx ends. From then on they are safe, renewed, transferred and released
+// with the lease. A lease can have one gang. After ErrUnknown, call again with the same names, or release the
+// lease.
 func (l *Lease) AcquireGang(ctx context.Context, names []string) (Gang, error) {
 	return l.client.If(Condition{}).AcquireGang(ctx, l.handle, names)
 }
@@ -98,25 +99,28 @@ type gangCall struct {
 	lease        Handle
 	wait         time.Duration
 	digest       opaque
+	size         uint32
 	parts        []gangAdd
 	hasBegun     bool // The service has, or may have, a gang of this call's.
+	begunAs      *identity
 	isBlocked    bool // The service's last word was that some member is taken.
 	mayBeGranted bool
-	patience     keyPatience
-	turn         chan struct{} // Signals the service's notices, once the gang has had to wait.
+	timeout      keyRetry
+	offer        chan struct{} // Signals the service's notices, once the gang has had to wait.
 }
 
 func (g *gangCall) acquire(ctx context.Context, names []string) (gang Gang, err error) {
 	if g.digest, g.parts, err = planGang(names); err != nil {
 		return Gang{}, err
 	}
+	g.size = uint32(len(names))
 	self := g.client.gangs.enter(ctx, g.lease.Token, g.digest)
 	defer self.leave()
 	defer g.stopListening()
 	// A call that may not wait begins only once more, so that it ends however often it is paused.
 	for lapses := 0; ; lapses++ {
 		var state gangState
-		if state, err = g.attempt(ctx, self, len(names)); err == nil {
+		if state, err = g.attempt(ctx, self); err == nil {
 			gang, err = g.client.Gang(ctx, state.Name)
 		}
 		if !g.mayTryAgain(ctx, err, lapses) || !g.client.rest(ctx, most(state.Pause, gangRetryPause)) {
@@ -137,18 +141,19 @@ func (g *gangCall) mayTryAgain(ctx context.Context, err error, lapses int) bool 
 	if g.wait == 0 {
 		return err == errGangLapsed && lapses == 0
 	}
-	return g.patience.bears(ctx, err) || isSilence(err) || errors.Is(err, ErrBusy)
+	return g.timeout.bears(ctx, err) || isSilence(err) || errors.Is(err, ErrBusy)
 }
 
 // A lapse says nothing of the gang's names.
 var errGangLapsed error = &Error{Code: ErrNotExecuted, Message: "the gang lost its places"}
 
 // attempt returns no error only once the gang is held.
-func (g *gangCall) attempt(ctx context.Context, self *gangCaller, size int) (state gangState, err error) {
+func (g *gangCall) attempt(ctx context.Context, self *gangCaller) (state gangState, err error) {
 	waitIsOver := func() error { return &Error{Code: ErrNotExecuted, cause: ctx.Err(), Message: "the wait was over"} }
 	for state.Stage = gangEnding; ; {
 		if !self.mustWait() {
-			state, err = g.send(ctx, gangBegin{uint32(size), g.wait}, g.condition)
+			state, err = g.send(ctx, gangBegin{g.size, g.wait}, g.condition)
+			g.begunAs = g.identity()
 		}
 		if err != nil || state.Stage < gangEnding {
 			break
@@ -167,7 +172,7 @@ func (g *gangCall) attempt(ctx context.Context, self *gangCaller, size int) (sta
 	for err == nil {
 		state, err = g.send(ctx, gangConfirm{}, g.condition)
 		if err == nil {
-			g.isBlocked, g.patience = state.Stage == gangWaiting, keyPatience{}
+			g.isBlocked, g.timeout = state.Stage == gangWaiting, keyRetry{}
 		}
 		if state.Stage == gangGranting || state.Stage == gangHeld {
 			g.condition, g.mayBeGranted = Condition{}, true
@@ -188,22 +193,22 @@ func (g *gangCall) attempt(ctx context.Context, self *gangCaller, size int) (sta
 	return state, err
 }
 
-// restUntilTold is Client.rest, but a notice that the gang's turn has come cuts the pause short. Of two
-// calls for one gang, the last to rest is told, and its confirm serves both.
+// restUntilTold is Client.rest, but a notice that the gang's offer has come cuts the pause short. Of
+// two calls for one gang, the last to rest is told, and its confirm serves both.
 func (g *gangCall) restUntilTold(ctx context.Context, pause time.Duration) bool {
 	if !g.isBlocked || g.wait == 0 {
 		return g.client.rest(ctx, pause)
 	}
-	if g.turn == nil {
-		g.turn = make(chan struct{}, 1)
+	if g.offer == nil {
+		g.offer = make(chan struct{}, 1)
 	}
 	s := g.client.session
-	s.do(func() { s.gangTurns[g.lease.Token] = g.turn })
+	s.do(func() { s.gangOffers[g.lease.Token] = g.offer })
 	timer := time.NewTimer(pause)
 	defer timer.Stop()
 	select {
 	case <-timer.C:
-	case <-g.turn:
+	case <-g.offer:
 	case <-ctx.Done():
 	case <-g.client.open.Done():
 	}
@@ -211,10 +216,10 @@ func (g *gangCall) restUntilTold(ctx context.Context, pause time.Duration) bool 
 }
 
 func (g *gangCall) stopListening() {
-	if s := g.client.session; g.turn != nil {
+	if s := g.client.session; g.offer != nil {
 		s.do(func() {
-			if s.gangTurns[g.lease.Token] == g.turn {
-				delete(s.gangTurns, g.lease.Token)
+			if s.gangOffers[g.lease.Token] == g.offer {
+				delete(s.gangOffers, g.lease.Token)
 			}
 		})
 	}
@@ -224,11 +229,22 @@ func (g *gangCall) send(ctx context.Context, action gangAction, condition Condit
 	return expect[gangState](g.client.If(condition).write(ctx, gangStep{g.lease, g.digest, action}))
 }
 
-// giveUp leaves the lines. The answer to that tells whether the gang was granted after all.
+func (g *gangCall) identity() (who *identity) {
+	s := g.client.session
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.identity
+}
+
+// giveUp leaves the wait queues. The answer to that tells whether the gang was granted after all.
 func (g *gangCall) giveUp(ctx context.Context, self *gangCaller, failure *Error) error {
 	if wasLast := self.giveUp(); wasLast && g.hasBegun && failure.Busy == nil && failure.Code != ErrGone {
 		briefly, cancel := context.WithTimeout(context.Background(), closingTime)
 		defer cancel()
+		// Only the client of the latest begin can cancel, and that may have been evicted since.
+		if who := g.identity(); who == nil || who != g.begunAs {
+			g.send(briefly, gangBegin{Size: g.size}, Condition{})
+		}
 		if state, err := g.send(briefly, gangCancel{}, Condition{}); err == nil {
 			g.mayBeGranted = state.Stage < gangEnding
 		}

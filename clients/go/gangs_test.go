@@ -41,6 +41,32 @@ func TestAGangIsGrantedAndPassedOnAsOne(t *testing.T) {
 	failsAs(t, rival.Release(ctx), nil)
 }
 
+func TestAGangWhoseClientWasEvictedLeavesItsQueuesAtTheEndOfItsWait(t *testing.T) {
+	c, other := connect(t, patient(t)), connect(t, patient(t))
+	names := []string{t.Name() + "/taken", t.Name() + "/free"}
+	must(other.Acquire(ctx, names[0], long))
+	job := must(c.Acquire(ctx, t.Name(), long))
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	gang := later(func() (Gang, error) { return job.AcquireGang(waiting, names) })
+	eventually(t, func() bool { return must(other.Get(ctx, names[1])).WaiterCount == 1 })
+
+	// As when another write than the gang's has heard of an eviction.
+	eventually(t, func() bool {
+		return inLoop(c, func() bool {
+			idle := len(c.session.window.all()) == 0
+			if idle {
+				c.session.identity = nil
+			}
+			return idle
+		})
+	})
+	must(c.Revoke(ctx, "nothing", 0))
+	stop()
+	equal(t, errOf(gang()) != nil, true)
+	equal(t, must(other.Get(ctx, names[1])).WaiterCount, uint32(0))
+}
+
 func TestAGangOfUnusedNamesIsNeverBusy(t *testing.T) {
 	client := connect(t, patient(t))
 	for timeout := 100 * time.Microsecond; timeout < 100*time.Millisecond; timeout += timeout / 4 {
@@ -73,7 +99,7 @@ func TestAGangThatMayNotWaitIsBusyThoughAnotherCallWaitsForIt(t *testing.T) {
 	failsAs(t, job.Release(ctx), nil)
 }
 
-func TestAWaitingGangIsToldOfItsTurn(t *testing.T) {
+func TestAWaitingGangIsToldOfItsOffer(t *testing.T) {
 	holder, scheduler := connect(t, patient(t)), connect(t, patient(t))
 	name := t.Name() + "/machine"
 	obstacle, job := must(holder.Acquire(ctx, name, long)), must(scheduler.Acquire(ctx, t.Name(), long))

@@ -8,7 +8,7 @@ const (
 	fewJoins     = 12 // A keep-alive with this many fits the 576 bytes that IPv4 guarantees, on every link.
 )
 
-// An occupant is a lease that renews itself, or a place in line.
+// An occupant is a lease that renews itself, or a waiter.
 type occupant interface {
 	// onKept says that a keep-alive, first sent at sent, has kept it. It must say when it is next due.
 	onKept(sent Instant, answer *keptAlive)
@@ -20,7 +20,7 @@ type occupant interface {
 type seat struct {
 	occupant occupant
 	handle   Handle
-	ttl      time.Duration // Zero for a place.
+	ttl      time.Duration // Zero for a waiter.
 
 	group  *group // Nil once it has left. Then nothing is sent for it.
 	number uint8
@@ -34,7 +34,7 @@ type seat struct {
 	awaitsScout bool
 }
 
-func (s *seat) isPlace() bool { return s.ttl == 0 }
+func (s *seat) isWaiter() bool { return s.ttl == 0 }
 
 func (s *seat) fallDueAt(due Instant) {
 	if g := s.group; g != nil {
@@ -49,7 +49,7 @@ func (s *seat) leave() {
 	}
 }
 
-// A group has up to 256 leases or as many places, one timer, and at most one keep-alive out.
+// A group has up to 256 leases or as many waiters, one timer, and at most one keep-alive out.
 type group struct {
 	all     *keepAlives
 	session *session
@@ -67,7 +67,7 @@ type group struct {
 	call     uint64    // Zero unless a keep-alive is out.
 	sentAt   Instant
 	isLarge  bool    // The call has more than fewJoins.
-	giveUpAt Instant // Never, unless the call is large, or names places or someone who has left.
+	giveUpAt Instant // Never, unless the call is large, or names waiters or someone who has left.
 	named    []*seat
 	scout    *seat // While it is alone, it asks for the whole group why none was kept.
 
@@ -75,7 +75,7 @@ type group struct {
 }
 
 // A frontend answers a call's copies itself, so only a new call shows that a waiter lives.
-const placesAskAnewAfter = 10 * time.Second
+const waitersAskAnewAfter = 10 * time.Second
 
 // A link may drop large datagrams, and lease time stands still for everybody while a renewal keeps being
 // lost. A failover takes less than this.
@@ -94,7 +94,7 @@ func pauseAfterFailure(ttl time.Duration) time.Duration { return ttl / 20 }
 
 // renewalTime rounds down to regular instants, so that a group's leases fall due together. Two steps are
 // just under the time from one renewal until the next is needed, so only a lease's first renewal is much
-// earlier than that. The millisecond offsets the one in believeUntil, which would make that time less
+// earlier than that. The millisecond offsets the one in validityEnd, which would make that time less
 // than two steps for the shortest TTLs.
 func renewalTime(phase uint64, safeUntil Instant, ttl time.Duration) Instant {
 	latest := safeUntil.Add(time.Millisecond - ttl*2/3)
@@ -220,8 +220,8 @@ func (g *group) send() {
 	if g.index%2 == 0 {
 		asked.Leases = maskOf(g.named)
 	} else {
-		asked.Places = maskOf(g.named)
-		g.giveUpAt = now.Add(placesAskAnewAfter)
+		asked.Waiters = maskOf(g.named)
+		g.giveUpAt = now.Add(waitersAskAnewAfter)
 	}
 	if g.isLarge = len(asked.Joins) > fewJoins; g.isLarge {
 		g.giveUpAt = now.Add(largeCallIsLostAfter + 2*g.all.lastDelay)
@@ -229,7 +229,7 @@ func (g *group) send() {
 	g.who, g.sentAt = g.session.identity, now
 	g.call = g.session.dispatcher.call(encode[request](asked), true, g.onAnswer)
 	for _, s := range g.seats { // Round trips may be too long for all the joins to go in turn.
-		if s != nil && !s.named && s.due <= now.Add(-g.patience(s)) {
+		if s != nil && !s.named && s.due <= now.Add(-g.timeout(s)) {
 			s.alone = true
 		}
 	}
@@ -237,15 +237,15 @@ func (g *group) send() {
 
 // interval is the time from one keep-alive that names the seat to the next.
 func (g *group) interval(s *seat) time.Duration {
-	if s.isPlace() {
+	if s.isWaiter() {
 		return g.pause
 	}
 	return 2 * renewalStep(s.ttl)
 }
 
-// patience is how long a seat that is due may wait for its join.
-func (g *group) patience(s *seat) time.Duration {
-	if s.isPlace() {
+// timeout is how long a seat that is due may wait for its join.
+func (g *group) timeout(s *seat) time.Duration {
+	if s.isWaiter() {
 		return g.pause
 	}
 	return renewalStep(s.ttl)
@@ -264,7 +264,7 @@ func (g *group) name(s *seat, asked *keepAlive) {
 }
 
 // checked is nil unless the service kept the very tokens that we have in those seats. One that has lost
-// saved writes may have earlier ones there.
+// committed writes may have earlier ones there.
 func (g *group) checked(r result) *keptAlive {
 	answer, ok := r.(keptAlive)
 	var sum uint64
@@ -306,7 +306,7 @@ func (g *group) onAnswer(r result) {
 		if s.group != nil && kept {
 			s.joined = true
 			s.occupant.onKept(g.sentAt, answer)
-		} else if s.awaitsScout || s.group != nil && denied && !s.isPlace() {
+		} else if s.awaitsScout || s.group != nil && denied && !s.isWaiter() {
 			s.due = most(s.due, g.sentAt.Add(pauseAfterFailure(s.ttl)))
 			if u, isLease := s.occupant.(*upkeep); isLease {
 				u.lease.noteRefusal(failed{Reason: failedDenied}, g.session.now)

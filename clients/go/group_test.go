@@ -11,7 +11,7 @@ import (
 func TestRenewalVectors(t *testing.T) {
 	for millis, micros := range vectors("renewal") {
 		ttl := must(time.ParseDuration(millis + "ms"))
-		at := renewalTime(uint64(123*time.Millisecond), believeUntil(0, ttl), ttl)
+		at := renewalTime(uint64(123*time.Millisecond), validityEnd(0, ttl), ttl)
 		equal(t, fmt.Sprint(at.Sub(0).Microseconds()), micros)
 	}
 }
@@ -51,7 +51,7 @@ func (c *byHand) fallDue(leases ...*Lease) sentWrite {
 
 func isRenewed(lease *Lease) bool { return lease.SafeUntil() > Now().Add(56*time.Minute) }
 
-func TestOneKeepAliveRenewsAGroupAndBeliefCountsFromItsFirstCopy(t *testing.T) {
+func TestOneKeepAliveRenewsAGroupAndValidityCountsFromItsFirstCopy(t *testing.T) {
 	c := keepingAlive(t)
 	leases := c.hold(10, 20)
 	first := c.fallDue(leases[0]) // The other would be due before the next.
@@ -62,7 +62,7 @@ func TestOneKeepAliveRenewsAGroupAndBeliefCountsFromItsFirstCopy(t *testing.T) {
 	time.Sleep(10 * time.Millisecond)
 	c.answer(first, keptAlive{Kept: seats(0, 1), Sum: 30})
 	for _, lease := range leases {
-		equal(t, isRenewed(lease) && lease.SafeUntil() <= believeUntil(sent, time.Hour), true)
+		equal(t, isRenewed(lease) && lease.SafeUntil() <= validityEnd(sent, time.Hour), true)
 	}
 	second := c.fallDue(leases...).keepAlive
 	equal(t, []any{second.Beat, len(second.Joins), second.Leases}, []any{uint64(2), 0, seats(0, 1)})
@@ -96,7 +96,7 @@ func TestALeaseThatWasNotKeptAsksWhyAndJoinsAgain(t *testing.T) {
 	equal(t, []any{again.Joins, again.Leases}, []any{[]join{{2, Handle{30, 1}}}, seats(0, 2)})
 }
 
-func TestAWrongSumOrAFailureIsNoGroundForBelief(t *testing.T) {
+func TestAWrongSumOrAFailureIsNoGroundForValidity(t *testing.T) {
 	for _, r := range []result{keptAlive{Kept: seats(0), Sum: 9}, failed{Reason: failedFull}} {
 		c := keepingAlive(t)
 		lease := c.hold(10)[0]
@@ -203,19 +203,19 @@ func TestNewLeasesDoNotAskToJoinAgainAfterARefusal(t *testing.T) {
 	equal(t, inLoop(c.Client, func() int { return leases[0].upkeep.group.fresh }), 0)
 }
 
-func TestAPlaceIsKeptAliveAndConfirmsOnlyWhenCalledOrNotKept(t *testing.T) {
+func TestAWaiterIsKeptAliveAndConfirmsOnlyWhenCalledOrNotKept(t *testing.T) {
 	c := keepingAlive(t)
 	acquired := later(func() (*Lease, error) { return c.Acquire(ctx, "a", long) })
-	c.answer(c.next(), queued{Place: 5})
+	c.answer(c.next(), queued{Waiter: 5})
 	for _, called := range []mask{seats(), seats(0)} {
 		sent := c.next()
-		equal(t, []any{sent.keepAlive.Group, sent.keepAlive.Places}, []any{uint32(1), seats(0)})
+		equal(t, []any{sent.keepAlive.Group, sent.keepAlive.Waiters}, []any{uint32(1), seats(0)})
 		pause := time.Duration(len(called)) * time.Hour
 		c.answer(sent, keptAlive{seats(0), called, 5, pause})
 	}
-	turn := c.next()
-	equal(t, turn.Operation.(confirm).Place.Token, 5)
-	c.answer(turn, queued{Place: 5})
+	offer := c.next()
+	equal(t, offer.Operation.(confirm).Waiter.Token, 5)
+	c.answer(offer, queued{Waiter: 5})
 	c.answer(c.next(), keptAlive{})
 	c.answer(c.next(), granted{6, time.Hour})
 	equal(t, must(acquired()).Token(), 6)
@@ -224,9 +224,9 @@ func TestAPlaceIsKeptAliveAndConfirmsOnlyWhenCalledOrNotKept(t *testing.T) {
 func TestAWaiterThatHearsNoAnswerSendsANewKeepAlive(t *testing.T) {
 	c := keepingAlive(t)
 	acquired := later(func() (*Lease, error) { return c.Acquire(ctx, "a", long) })
-	c.answer(c.next(), queued{Place: 5})
+	c.answer(c.next(), queued{Waiter: 5})
 	unanswered, again := c.next(), c.next()
-	equal(t, []any{again.keepAlive.Beat, again.keepAlive.Places}, []any{unanswered.keepAlive.Beat + 1, seats(0)})
+	equal(t, []any{again.keepAlive.Beat, again.keepAlive.Waiters}, []any{unanswered.keepAlive.Beat + 1, seats(0)})
 	c.answer(again, keptAlive{seats(0), seats(0), 5, time.Hour})
 	c.answer(c.next(), granted{6, time.Hour})
 	equal(t, must(acquired()).Token(), 6)
@@ -249,7 +249,7 @@ func TestManyLeasesNeedNoGoroutinesAndFewRequestsAndADroppedOneExpires(t *testin
 		defer cancel()
 	}
 	calls := locked(&c.session.mu, &c.session.dispatcher.lastCall)
-	renewedAfter := believeUntil(Now(), options.TTL)
+	renewedAfter := validityEnd(Now(), options.TTL)
 	for _, lease := range append(leases, dropped) {
 		eventually(t, func() bool { return lease.SafeUntil() > renewedAfter })
 	}

@@ -60,7 +60,7 @@ func (s *session) keepIdentity() Instant {
 	case who != nil && (needed || holds) && who.mayBeEvicted(s.now, s.keyChangedAt):
 		s.refresh(who)
 	case needed && who == nil:
-		s.register(s.window.outIn(stageUnnumbered)[0])
+		s.register(sponsorAmong(s.window.outIn(stageUnnumbered)))
 	case needed && s.canNumber():
 		for _, t := range s.window.outIn(stageUnnumbered) {
 			s.number(t)
@@ -85,13 +85,26 @@ func (s *session) refresh(who *identity) {
 	})
 }
 
+// A frontend cannot tell that a registration is for upkeep, so only an urgent one passes its backlog.
+func (t *task) needsIdentitySoon() bool { return t.urgent || t.isUpkeep() }
+
+func sponsorAmong(writes []*task) *task {
+	for _, t := range writes {
+		if t.needsIdentitySoon() {
+			return t
+		}
+	}
+	return writes[0]
+}
+
 func (s *session) register(sponsor *task) {
+	urgent := sponsor.needsIdentitySoon()
 	if s.registration == nil {
 		s.registration = &registration{nonce: randomOpaque(), firstSent: s.now}
 	}
-	if r := s.registration; r.call == 0 || r.sponsor.stage != stageUnnumbered || (sponsor.urgent && !r.urgent) {
+	if r := s.registration; r.call == 0 || r.sponsor.stage != stageUnnumbered || (urgent && !r.urgent) {
 		s.cancel(&r.call)
-		r.sponsor, r.urgent = sponsor, sponsor.urgent
+		r.sponsor, r.urgent = sponsor, urgent
 		s.askToRegister(r, register{r.nonce})
 	}
 }
@@ -217,7 +230,7 @@ func (s *session) finishWrite(t *task, r result) {
 		s.end(t, reply{})
 	case t.replied:
 		if !confirmed || !stillQueued { // Such a place is the waiter's to give up.
-			s.leaveLine(t.leaves, handlesWon(t.op, r))
+			s.leaveQueue(t.leaves, handlesWon(t.op, r))
 		}
 		s.end(t, reply{})
 	default:
@@ -248,9 +261,9 @@ func (s *session) noteAnswer(who *identity, sent Instant, r result, ttl time.Dur
 }
 
 // checkTokens notes the tokens that a write has won. Tokens only grow, so a grant at or below the
-// write's floor comes from a cluster that has lost saved writes, and is given back. So is every later
-// grant to that identity, since asking again drives the tokens past the floor. `accept-loss` and
-// `restore` end every identity.
+// write's floor comes from a cluster that has lost committed writes, and is given back. So is every
+// later grant to that identity, since asking again drives the tokens past the floor. `accept-loss`
+// and `restore` end every identity.
 func (s *session) checkTokens(t *task, r result) error {
 	won := handlesWon(t.op, r)
 	isGrant := ttlIn(r) > 0

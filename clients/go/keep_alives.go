@@ -6,7 +6,7 @@ import "time"
 // here, in group.go and in upkeep.go runs inside the session's loop.
 type keepAlives struct {
 	session *session
-	// Leases have the even groups and places the odd ones, so that no lease waits for places.
+	// Leases have the even groups and waiters the odd ones, so that no lease waits for waiters.
 	pools    [2]pool
 	lastBeat uint64
 	stopped  bool
@@ -43,7 +43,7 @@ func (k *keepAlives) take(s *seat) {
 		return
 	}
 	parity := 0
-	if s.isPlace() {
+	if s.isWaiter() {
 		parity = 1
 	}
 	k.groupWithRoom(parity).take(s)

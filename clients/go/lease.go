@@ -24,8 +24,9 @@ const (
 )
 
 // The service counts ttl from some moment after the request was first sent, on a clock that is not
-// ours. Belief ends first as long as the two differ by under 1% of the TTL and a millisecond.
-func believeUntil(firstSent Instant, ttl time.Duration) Instant {
+// ours. Local validity ends first as long as the two differ by under 1% of the TTL and a
+// millisecond.
+func validityEnd(firstSent Instant, ttl time.Duration) Instant {
 	return firstSent.Add(ttl - ttl/100 - time.Millisecond)
 }
 
@@ -203,7 +204,7 @@ func (l *Lease) renew(ctx context.Context, ttl time.Duration, dueAt Instant) err
 func (l *Lease) onRenewal(r reply) {
 	now := l.client.session.now
 	if done, ok := r.result.(renewed); ok && r.err == nil {
-		l.extend(believeUntil(r.firstSent, done.TTL), now)
+		l.extend(validityEnd(r.firstSent, done.TTL), now)
 	} else {
 		l.noteRefusal(r.result, now)
 	}
@@ -286,8 +287,8 @@ func (l *Lease) Detach() Handle {
 	return l.handle
 }
 
-// giveUpBy ends the belief, and then makes the call. Ending it cancels the lease's context. If ctx
-// comes from that, the call would cancel itself, so it keeps only the deadline.
+// giveUpBy ends the local validity, and then makes the call. Ending it cancels the lease's context.
+// If ctx comes from that, the call would cancel itself, so it keeps only the deadline.
 func (l *Lease) giveUpBy(ctx context.Context, way disposal, call func(context.Context) error) (err error) {
 	hadEnded, ended := ctx.Err() != nil, make(chan struct{})
 	defer close(ended)
@@ -331,9 +332,9 @@ func (l *Lease) giveUpBy(ctx context.Context, way disposal, call func(context.Co
 	return call(ctx)
 }
 
-// giveUp ends the belief and the renewals, and returns the end of the transfer that the caller must
-// not overtake, if any. It fails if the lease has an heir, who may be believing or about to adopt it.
-// Only a hand-off may be repeated.
+// giveUp ends the local validity and the renewals, and returns the end of the transfer that the
+// caller must not overtake, if any. It fails if the lease has an heir, who may be believing or about
+// to adopt it. Only a hand-off may be repeated.
 func (l *Lease) giveUp(way disposal, ended chan struct{}) (<-chan struct{}, error) {
 	if l.upkeep != nil {
 		defer l.client.session.post(l.upkeep.plan)

@@ -17,7 +17,7 @@ type loop struct {
 	advance func() Instant // Sends what is due, and says when more will be.
 
 	mu      sync.Mutex
-	now     Instant // A reading from before the present event. Beliefs may count from it.
+	now     Instant // A reading from before the present event. Local validity may count from it.
 	timers  schedule
 	wakeup  *time.Timer
 	wakeAt  Instant

@@ -42,7 +42,7 @@ var variants = map[reflect.Type][]any{
 	typeOf[recordStep]():   {finishCommit{}, stagePart{}},
 	typeOf[recordQuery]():  {listRecords{}, recordChanges{}},
 	typeOf[recordChange](): {putRecord{}, Keys{}},
-	typeOf[notice]():       {yourTurn{}, renewNow{}},
+	typeOf[notice]():       {offerNotice{}, renewNow{}},
 }
 
 func typeOf[T any]() reflect.Type { return reflect.TypeOf((*T)(nil)).Elem() }
@@ -76,7 +76,7 @@ type (
 		Client, Beat, Acknowledged uint64
 		Group                      uint32
 		Joins                      []join
-		Leases, Places             mask
+		Leases, Waiters            mask
 	}
 	join struct {
 		Seat   uint8
@@ -146,7 +146,7 @@ type (
 		Shared uint64 // The length of the start that it has in common with the one before.
 		Rest   string
 	}
-	confirm  struct{ Place Handle }
+	confirm  struct{ Waiter Handle }
 	release  struct{ Handle Handle }
 	transfer struct {
 		Lease        Handle
@@ -196,8 +196,8 @@ type (
 		TTL    time.Duration
 	}
 	queued struct {
-		Place Token
-		Ahead uint16
+		Waiter Token
+		Ahead  uint16
 	}
 	busy        struct{ Name NameInfo }
 	released    struct{}
@@ -238,9 +238,9 @@ type (
 		Ticket         Token
 		TTL, Remaining time.Duration
 	}
-	valueSet struct{}
-	yourTurn struct{ Place Token }
-	renewNow struct{ Lease Token }
+	valueSet    struct{}
+	offerNotice struct{ Waiter Token }
+	renewNow    struct{ Lease Token }
 )
 
 const (
@@ -260,7 +260,7 @@ func failedAs(r result, reason uint8) bool {
 	return ok && f.Reason == reason
 }
 
-// handlesWon joins the secrets of op to the tokens of its result: the leases, place or ticket.
+// handlesWon joins the secrets of op to the tokens of its result: the leases, waiter or ticket.
 func handlesWon(op operation, r result) (won []Handle) {
 	var secret opaque
 	switch op := op.(type) {
@@ -275,13 +275,13 @@ func handlesWon(op operation, r result) (won []Handle) {
 	case transfer:
 		secret = op.TicketSecret
 	case confirm:
-		secret = op.Place.Secret
+		secret = op.Waiter.Secret
 	}
 	switch r := r.(type) {
 	case granted:
 		won = []Handle{{r.Token, secret}}
 	case queued:
-		won = []Handle{{r.Place, secret}}
+		won = []Handle{{r.Waiter, secret}}
 	case adopted:
 		won = []Handle{{r.Token, secret}}
 	case adoptionPending:

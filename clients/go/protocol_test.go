@@ -106,7 +106,7 @@ func TestResultVectors(t *testing.T) {
 		"changes":      changes{[]Change{change}, 6, true},
 		"history_gone": historyGone{Earliest: 5, Newest: 6},
 	})
-	expectEncodings(t, "notice", map[string]notice{"your_turn": yourTurn{300}, "renew_now": renewNow{300}})
+	expectEncodings(t, "notice", map[string]notice{"your_turn": offerNotice{300}, "renew_now": renewNow{300}})
 	for name, text := range vectors("malformed") {
 		if _, ok := decode[result](unhex(text)); ok {
 			t.Error("accepted", name)
@@ -135,8 +135,8 @@ func TestSchedulingVectors(t *testing.T) {
 	})
 	line := inspected{Info: NameInfo{Name: "a", WaiterCount: 1}}
 	line.Waiters = append(line.Waiters, struct {
-		Place Token
-		By    actor
+		Waiter Token
+		By     actor
 	}{300, actor{"b", "\x0a\x00\x00\x01", 5, true, false}})
 	expectEncodings(t, "scheduled", map[string]result{
 		"handed_off":       handedOff{},
@@ -211,9 +211,9 @@ func TestServersThatSendNoMembersAreNotBelievedAndAreNamedAsTooOld(t *testing.T)
 	equal(t, strings.Contains((&connection{dispatcher: d}).rejection(), "release 0.2.0"), true)
 }
 
-func TestBeliefAndHandleVectors(t *testing.T) {
+func TestValidityAndHandleVectors(t *testing.T) {
 	for ttl, nanoseconds := range vectors("belief") {
-		equal(t, fmt.Sprint(believeUntil(0, must(time.ParseDuration(ttl+"ms")))), nanoseconds)
+		equal(t, fmt.Sprint(validityEnd(0, must(time.ParseDuration(ttl+"ms")))), nanoseconds)
 	}
 	equal(t, must(ParseHandle(vectors("handle")["text"])), Handle{300, 0xff})
 }

@@ -8,9 +8,9 @@ const (
 	leastPullWindow  = 2
 	piecesPerRepair  = 16
 	mostPiecesAhead  = 4 * maxPieces // Of a lost one.
-	leastPatience    = 10 * time.Millisecond
+	leastTimeout     = 10 * time.Millisecond
 	restAfterNothing = 5 * time.Millisecond // A follower keeps no pull open.
-	mostPatience     = 2 * time.Second
+	mostTimeout      = 2 * time.Second
 )
 
 // A puller is the receiving end of a stream. It keeps one pull out for the rest of the stream and one
@@ -49,8 +49,8 @@ func (p *puller) startAfter(position string) {
 	}
 }
 
-func (p *puller) patience() time.Duration {
-	return least((leastPatience+2*p.roundTrip)<<least(p.silences, 8), mostPatience)
+func (p *puller) timeout() time.Duration {
+	return least((leastTimeout+2*p.roundTrip)<<least(p.silences, 8), mostTimeout)
 }
 
 // advance sends the pulls that are due, and says when to call it again.
@@ -72,7 +72,7 @@ func (p *puller) advance(now Instant, send func(g *gap, pieces int)) Instant {
 				p.window, p.hasOverflowed = least(most(g.received*3/4, leastPullWindow), p.window), true
 			}
 			p.lastPull++
-			*g = gap{after: g.after, until: g.until, number: p.lastPull, sentAt: now, dueAt: now.Add(p.patience()),
+			*g = gap{after: g.after, until: g.until, number: p.lastPull, sentAt: now, dueAt: now.Add(p.timeout()),
 				wasRest: isRest, unheard: true}
 			if isRest {
 				send(g, p.window)
@@ -88,7 +88,7 @@ func (p *puller) advance(now Instant, send func(g *gap, pieces int)) Instant {
 // The estimate rises at once and falls slowly. A pause of this process raises it only a little.
 func (p *puller) hear(g *gap, now Instant) {
 	if g.unheard {
-		sample := least(now.Sub(g.sentAt), p.patience())
+		sample := least(now.Sub(g.sentAt), p.timeout())
 		p.roundTrip = most(sample, p.roundTrip+(sample-p.roundTrip)/4)
 	}
 	g.unheard, p.silences = false, 0
@@ -109,7 +109,7 @@ func (p *puller) receive(message pulled, got piece, now Instant) bool {
 			}
 			each.isAnswered, each.expectsMore, each.dueAt = message.Last, !message.Last && each == g, now
 			if !message.Last {
-				each.dueAt = now.Add(leastPatience + p.roundTrip)
+				each.dueAt = now.Add(leastTimeout + p.roundTrip)
 			}
 		}
 		if got.After != got.Through {

@@ -188,7 +188,7 @@ func (s *rangeStream) read(ctx context.Context, interval time.Duration) ([]piece
 
 // pullPage reads a page anew, after an ordinary read has given its first piece. The page ends at the
 // first piece that is lost, since a later pull would show a later moment. It may have none.
-func (c *Client) pullPage(ctx context.Context, r readRange, first piece, patience time.Duration) (page []piece) {
+func (c *Client) pullPage(ctx context.Context, r readRange, first piece, timeout time.Duration) (page []piece) {
 	m := &mailbox{session: c.session}
 	floor, number, wanted := m.open(), uint64(1), int(c.pagePieces.Load())
 	defer m.closeAfter(0)
@@ -197,11 +197,11 @@ func (c *Client) pullPage(ctx context.Context, r readRange, first piece, patienc
 	}
 	m.pull(number, wanted, floor, r, false)
 	var slot string // Of the state that the page shows.
-	for until, position := Now().Add(patience), r.After; Now() < until && m.await(until, ctx.Done(), c.open.Done()); {
+	for until, position := Now().Add(timeout), r.After; Now() < until && m.await(until, ctx.Done(), c.open.Done()); {
 		for _, message := range m.take() {
 			if message.Wait > 0 && number == 1 { // This connection is over its rate.
 				nap(least(message.Wait, time.Second), ctx.Done(), c.open.Done())
-				number, until = 2, Now().Add(patience)
+				number, until = 2, Now().Add(timeout)
 				m.pull(number, wanted, floor, r, false)
 			}
 			got, ok := decodePiece(message.Piece)

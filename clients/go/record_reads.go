@@ -46,8 +46,8 @@ func (s Space) listOnce(ctx context.Context, keys Keys, options ListOptions) (Re
 	}
 }
 
-// A RecordWatch gives each saved change once, in order, through any failover. It needs no closing. Use
-// it from one goroutine at a time.
+// A RecordWatch gives each committed change once, in order, through any failover. It needs no closing.
+// Use it from one goroutine at a time.
 type RecordWatch struct {
 	// How far it has got. Pass it to Watch to resume, in this process or another.
 	Revision Token

@@ -24,13 +24,14 @@ func (s *session) releaseAgain(t *task, refusal result) {
 // awaitsKey takes each answer to a release. It is true of a denial after which to send that one again.
 func (s *session) awaitsKey(r result) bool {
 	_, err := expect[released](r, nil)
-	return s.releasePatience.bears(context.Background(), err)
+	return s.releaseTimeout.bears(context.Background(), err)
 }
 
-func (s *session) giveBack(handles []Handle) { s.leaveLine("", handles) }
+func (s *session) giveBack(handles []Handle) { s.leaveQueue("", handles) }
 
-// leaveLine gives back handles that may be places in the line of that name, unless it is empty.
-func (s *session) leaveLine(name string, handles []Handle) {
+// leaveQueue gives back handles that may be waiters in the wait queue of that name, unless it is
+// empty.
+func (s *session) leaveQueue(name string, handles []Handle) {
 	for _, handle := range handles {
 		t := newWrite(release{handle})
 		t.leaves = name
@@ -38,8 +39,8 @@ func (s *session) leaveLine(name string, handles []Handle) {
 	}
 }
 
-// giveBackUnresolved is for a write whose result the service has forgotten. What it won is known only
-// by name and secret. A confirm awaits giveBackTurn, since a later one may win a lease with that secret.
+// giveBackUnresolved is for a write whose result the service has forgotten. What it won is known only by
+// name and secret. A confirm awaits giveBackOffer, since a later one may win a lease with that secret.
 func (s *session) giveBackUnresolved(t *task) {
 	var asked []member
 	switch op := t.op.(type) {
@@ -52,8 +53,8 @@ func (s *session) giveBackUnresolved(t *task) {
 	case acquireSome:
 		asked = op.mayHaveWon()
 	case confirm:
-		if t.turnsName != "" {
-			s.releaseBySecret(member{t.turnsName, op.Place.Secret}, op.Place.Token)
+		if t.offeredName != "" {
+			s.releaseBySecret(member{t.offeredName, op.Waiter.Secret}, op.Waiter.Token)
 		}
 	}
 	for _, one := range asked {
@@ -61,18 +62,26 @@ func (s *session) giveBackUnresolved(t *task) {
 	}
 }
 
-// giveBackTurn gives back what an unknown confirm won, even if the service evicts this client. No
-// confirm of that place may follow, and none may have been granted.
-func (s *session) giveBackTurn(name string, t *task) {
-	if t.turnsName = name; t.stage == stageIdle {
+// giveBackOffer gives back what an unknown confirm won, even if the service evicts this client. No
+// confirm of that waiter may follow, and none may have been granted.
+func (s *session) giveBackOffer(name string, t *task) {
+	if t.offeredName = name; t.stage == stageIdle {
 		s.giveBackUnresolved(t)
 	}
 }
 
 // A release with another holder's token has the wrong secret, and changes nothing.
 func (s *session) releaseBySecret(asked member, after Token) {
+	s.search(asked, after, &keyRetry{})
+}
+
+func (s *session) search(asked member, after Token, timeout *keyRetry) {
 	read, began := newRead(get{asked.Name, after}), s.now
 	read.onReply = func(r reply) {
+		if _, err := expect[NameInfo](r.result, nil); r.result != nil && timeout.bears(context.Background(), err) {
+			time.AfterFunc(pollInterval, func() { s.do(func() { s.search(asked, after, timeout) }) })
+			return
+		}
 		page, _ := r.result.(NameInfo)
 		for _, holder := range page.Holders {
 			after = holder.Token
@@ -80,7 +89,7 @@ func (s *session) releaseBySecret(asked member, after Token) {
 		}
 		timedOut := r.silence != "" && s.now > began // A closed session refuses the read at once.
 		if timedOut || len(page.Holders) > 0 {
-			s.releaseBySecret(asked, after)
+			s.search(asked, after, timeout)
 		}
 	}
 	s.submit(read)

@@ -2,8 +2,8 @@ package tidelock
 
 import "time"
 
-// newRenewal makes a plain renewal, which is urgent from dueAt on. safeUntil is the end of the belief in
-// the lease, or never if that is not known.
+// newRenewal makes a plain renewal, which is urgent from dueAt on. safeUntil is the end of the local
+// validity of the lease, or never if that is not known.
 func newRenewal(lease Handle, ttl time.Duration, dueAt, safeUntil Instant) *task {
 	t := newWrite(renew{lease, ttl})
 	t.urgentAt, t.safeUntil = dueAt, safeUntil

@@ -29,7 +29,7 @@ func (c *connection) reloadKey() {
 	if err != nil {
 		problem = "this client keeps its old key: " + err.Error()
 	} else if c.channel.Rekey(key) {
-		c.keyChangedAt, c.releasePatience = c.now, keyPatience{}
+		c.keyChangedAt, c.releaseTimeout = c.now, keyRetry{}
 	}
 	isNews := problem != "" && problem != c.keyProblem
 	c.keyProblem = problem

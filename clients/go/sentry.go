@@ -134,7 +134,7 @@ func (s *sentry) vacate(ended *spell) {
 	}
 }
 
-// setEarlyFence says whether each patrol must put off the lease's fence.
+// setEarlyFence says whether each check must put off the lease's fence.
 func (s *sentry) setEarlyFence(l *Lease, isEarly bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -150,10 +150,10 @@ func (s *sentry) setEarlyFence(l *Lease, isEarly bool) {
 	}
 }
 
-func (s *sentry) patrol() {
+func (s *sentry) check() {
 	now := Now()
 	s.cancelUpTo(now, causeInDoubt)
-	for _, l := range s.planPatrol(now) {
+	for _, l := range s.planCheck(now) {
 		l.putOffFence()
 	}
 }
@@ -171,7 +171,7 @@ func (s *sentry) cancelUpTo(now Instant, cause error) {
 	}
 }
 
-func (s *sentry) planPatrol(now Instant) (earlyFences []*Lease) {
+func (s *sentry) planCheck(now Instant) (earlyFences []*Lease) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	first := doubt{at: never}
@@ -214,7 +214,7 @@ func (s *sentry) setAlarms(first doubt) {
 			wait = least(wait, longestNap)
 		}
 		if alarm == nil {
-			s.alarms[i] = time.AfterFunc(wait, s.patrol)
+			s.alarms[i] = time.AfterFunc(wait, s.check)
 		} else {
 			alarm.Reset(wait)
 		}

@@ -21,13 +21,13 @@ type session struct {
 	keepAlives keepAlives
 	renewals   map[renew]*task // Those that wait in the window.
 	givingUp   map[Token]int   // The releases and transfers that may yet take effect.
-	leaving    map[string]int  // For each name, the tasks that are taking a place out of its line.
+	leaving    map[string]int  // For each name, the tasks that are taking a waiter out of its wait queue.
 	spending   map[Handle]int  // The adoptions, redemptions and transfers that may yet take effect.
 	unclaimed  unclaimed
 
 	registration *registration // Nil unless one has been sent, and has given no identity yet.
 	identity     *identity     // Nil while it has none.
-	highestToken Token         // Of any lease, place or ticket that it was issued.
+	highestToken Token         // Of any lease, waiter or ticket that it was issued.
 
 	mailboxes  map[uint64]*mailbox // Of streams, by their ids.
 	lastStream uint64
@@ -304,7 +304,7 @@ func (s *session) expire(t *task) {
 	default:
 		t.resolving = true
 		s.send(t)
-		if !t.waits { // A waiter does not give up, since its turn would be given back.
+		if !t.waits { // A waiter does not give up, since its offer would be given back.
 			t.expiresAt = s.now.Add(s.config.ResolveFor)
 		}
 		s.setTimer(t)

@@ -44,7 +44,7 @@ func TestAWaitOutlastsOneRotationAfterAnother(t *testing.T) {
 		tidelock("rotate-principal", "go-rotations", next, "--grace", "0s")
 		time.Sleep(500 * time.Millisecond) // So that a poll is denied.
 		failsAs(t, os.Rename(next, config.KeyFile), nil)
-		time.Sleep(keyPatienceLasts)
+		time.Sleep(keyRetryLasts)
 	}
 	failsAs(t, held.Release(ctx), nil)
 	must(wait())
@@ -66,6 +66,14 @@ func TestAReleaseGivesARotatedKeyTimeToArrive(t *testing.T) {
 	lease := must(c.Acquire(ctx, principal, forAnHour))
 	tidelock("rotate-principal", principal, config.KeyFile+".elsewhere", "--grace", "0s")
 	failsAs(t, lease.Release(ctx), ErrDenied)
+}
+
+func TestASearchForWhatAnUnknownCallWonGivesARotatedKeyTimeToArrive(t *testing.T) {
+	c := answeringByHand(t)
+	c.session.do(func() { c.session.releaseBySecret(member{"a", 5}, 0) })
+	c.answer(c.next(), failed{failedDenied, "this key was revoked"})
+	c.answer(c.next(), NameInfo{Name: "a", Holders: []Holder{{Token: 7}}})
+	equal(t, c.next().Operation, operation(release{Handle{7, 5}}))
 }
 
 func TestAReleaseThatAwaitsAKeyGoesOnAfterItsTimeoutAndEndsWithItsClient(t *testing.T) {
@@ -106,7 +114,7 @@ func TestACancelledAdoptionProlongsItsTicket(t *testing.T) {
 	})
 }
 
-func TestAPreemptorJoinsTheLineAgainThoughItsVictimWasReplaced(t *testing.T) {
+func TestAPreemptorJoinsTheQueueAgainThoughItsVictimWasReplaced(t *testing.T) {
 	runner, first, second := connect(t, patient(t)), connect(t, patient(t)), connect(t, patient(t))
 	victim := must(runner.Acquire(ctx, t.Name(), forAnHour))
 	sooner := later(func() (*Lease, error) { return first.Preempt(ctx, t.Name(), victim.Token(), forAnHour) })
@@ -115,7 +123,7 @@ func TestAPreemptorJoinsTheLineAgainThoughItsVictimWasReplaced(t *testing.T) {
 	awaitCounts(t, runner, 1, 2)
 	failsAs(t, victim.Release(ctx), nil)
 	won := must(sooner())
-	endPlaceOf(t, second)
+	endWaiterOf(t, second)
 	awaitCounts(t, runner, 1, 1)
 	failsAs(t, won.Renew(ctx, 0), nil)
 	failsAs(t, won.Release(ctx), nil)

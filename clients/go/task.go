@@ -5,16 +5,16 @@ import linked "container/list"
 // A task is one read or write, from when it is asked for until nothing more is sent for it.
 // Its session's loop guards it.
 type task struct {
-	op        operation // Nil for a read.
-	body      []byte    // The encoded operation, or read.
-	work      int64
-	urgent    bool
-	urgentAt  Instant // When a renewal, an adopter's poll or a denied release falls due. Otherwise never.
-	safeUntil Instant // Of the Lease that it renews, or never. A Lease's renewal is never refused.
-	waits     bool    // It is a waiter's, and is resolved for as long as its context lasts.
-	ofSeveral bool    // It is the poll of an adopter whose client has other adoptions.
-	leaves    string  // The name whose line it takes a place out of, if any.
-	turnsName string  // Of a confirm, after giveBackTurn.
+	op          operation // Nil for a read.
+	body        []byte    // The encoded operation, or read.
+	work        int64
+	urgent      bool
+	urgentAt    Instant // When a renewal, an adopter's poll or a denied release falls due. Otherwise never.
+	safeUntil   Instant // Of the Lease that it renews, or never. A Lease's renewal is never refused.
+	waits       bool    // It is a waiter's, and is resolved for as long as its context lasts.
+	ofSeveral   bool    // It is the poll of an adopter whose client has other adoptions.
+	leaves      string  // The name whose wait queue it takes a waiter out of, if any.
+	offeredName string  // Of a confirm, after giveBackOffer.
 
 	// A task has one reply, and may go on after it. Either of the first two may be nil.
 	onReply func(reply) // Runs inside the loop.
@@ -26,7 +26,7 @@ type task struct {
 	timer     timer
 	stage     stage
 	askedAt   Instant
-	expiresAt Instant // The end of its patience in this stage.
+	expiresAt Instant // The end of its timeout in this stage.
 	call      uint64  // Zero unless one is out.
 
 	// Its place in the window.
@@ -80,7 +80,7 @@ const (
 // A reply has a result or a failure of the client's own, or else says what the silence means.
 type reply struct {
 	result    result
-	firstSent Instant // What belief counts from.
+	firstSent Instant // What local validity counts from.
 	err       error
 	silence   Code // ErrNotExecuted or ErrUnknown.
 }
@@ -94,7 +94,7 @@ func newWrite(op operation) *task {
 }
 
 // isUpkeep says whether something that the caller already has lapses if this task waits: a lease that is being
-// passed on, a place in line, or a commit's staged parts. A renewal is not among these, since it turns urgent.
+// passed on, a waiter, or a commit's staged parts. A renewal is not among these, since it turns urgent.
 func (t *task) isUpkeep() bool {
 	switch op := t.op.(type) {
 	case confirm, adopt, handOff, transfer, redeem:
@@ -132,7 +132,7 @@ func (t *task) releases() bool {
 	return releases
 }
 
-// givesUp names the lease, place or ticket that a release, a transfer or a hand-off ends.
+// givesUp names the lease, waiter or ticket that a release, a transfer or a hand-off ends.
 func (t *task) givesUp() (Token, bool) {
 	switch op := t.op.(type) {
 	case release:

@@ -14,7 +14,8 @@ func (u *upkeep) begin() {
 	u.plan()
 }
 
-// askNow follows a notice. That has no proof that it was saved, so only the renewal's result counts.
+// askNow follows a notice. That has no proof that it was committed, so only the renewal's result
+// counts.
 func (u *upkeep) askNow() {
 	t := newRenewal(u.handle, 0, longAgo, u.lease.SafeUntil())
 	t.onReply = u.lease.onRenewal
@@ -34,7 +35,7 @@ func (u *upkeep) plan() {
 }
 
 func (u *upkeep) onKept(sent Instant, _ *keptAlive) {
-	u.lease.extend(believeUntil(sent, u.ttl), u.group.session.now)
+	u.lease.extend(validityEnd(sent, u.ttl), u.group.session.now)
 	u.plan()
 }
 

@@ -7,18 +7,18 @@ import (
 	"time"
 )
 
-// waitForMany puts so many waits in line, at places from 1 up, and gives the polls that come out.
+// waitForMany queues so many waiters, with tokens from 1 up, and gives the polls that come out.
 func (c *byHand) waitForMany(count int) (polls []sentWrite) {
 	for i := 0; i < count; i++ {
 		name := fmt.Sprint(i)
 		later(func() (*Lease, error) { return c.Acquire(ctx, name, long) })
 	}
-	for places := 0; places < count || len(polls) < maxPolls; {
+	for joined := 0; joined < count || len(polls) < maxPolls; {
 		if sent := c.next(); sent.urgent {
 			polls = append(polls, sent)
 		} else {
-			places++
-			c.answer(sent, queued{Place: Token(places)})
+			joined++
+			c.answer(sent, queued{Waiter: Token(joined)})
 		}
 	}
 	eventually(c.t, func() bool {
@@ -30,7 +30,7 @@ func (c *byHand) waitForMany(count int) (polls []sentWrite) {
 	return polls
 }
 
-func TestManyWaitsLeaveRoomForARenewalAnOrdinaryCallAndATurn(t *testing.T) {
+func TestManyWaitsLeaveRoomForARenewalAnOrdinaryCallAndAnOffer(t *testing.T) {
 	c := answeringByHand(t)
 	polls := c.waitForMany(maxPolls + 8)
 	equal(t, len(polls), maxPolls)
@@ -41,8 +41,8 @@ func TestManyWaitsLeaveRoomForARenewalAnOrdinaryCallAndATurn(t *testing.T) {
 	equal(t, c.next().urgent, false)
 
 	c.session.mu.Lock()
-	for place := range c.session.waiters {
-		c.session.onNotice(yourTurn{place})
+	for waiter := range c.session.waiters {
+		c.session.onNotice(offerNotice{waiter})
 	}
 	c.session.mu.Unlock()
 	for i := 0; i < 8; i++ {
@@ -53,23 +53,23 @@ func TestManyWaitsLeaveRoomForARenewalAnOrdinaryCallAndATurn(t *testing.T) {
 func TestThePollsOfManyWaitsAreOrdinaryOnlyOverTheRate(t *testing.T) {
 	c := answeringByHand(t)
 	polls := c.waitForMany(maxPolls + 2)
-	c.answer(polls[0], queued{Place: 1})
+	c.answer(polls[0], queued{Waiter: 1})
 	equal(t, c.next().urgent, true)
 
 	c.session.mu.Lock()
 	c.session.dispatcher.lastRefusal = &refusal{reason: deferredOverRate, at: Now().Add(time.Hour)}
 	c.session.mu.Unlock()
-	c.answer(polls[1], queued{Place: 1})
+	c.answer(polls[1], queued{Waiter: 1})
 	equal(t, c.next().urgent, false)
 }
 
 // The waiter's confirm is answered only after both of its timeouts and the TTL, and its renewal at once.
-func TestATurnThatWasWonAsAnOutageBeganIsRenewedAndKept(t *testing.T) {
+func TestAnOfferThatWasWonAsAnOutageBeganIsRenewedAndKept(t *testing.T) {
 	c := answeringByHand(t)
 	c.session.config.ResolveFor = time.Millisecond
 	const ttl = time.Second
 	acquired := later(func() (*Lease, error) { return c.Acquire(ctx, "a", Options{TTL: ttl, ManualRenewal: true}) })
-	c.answer(c.next(), queued{Place: 5})
+	c.answer(c.next(), queued{Waiter: 5})
 	c.next()
 	c.endRetries()
 	resolving := c.next()
@@ -82,18 +82,18 @@ func TestATurnThatWasWonAsAnOutageBeganIsRenewedAndKept(t *testing.T) {
 	equal(t, renewal.Operation.(renew).Lease.Token, Token(6))
 	c.answer(renewal, renewed{TTL: time.Hour})
 	lease := must(acquired())
-	equal(t, lease.Safe() && lease.SafeUntil() <= believeUntil(sent, time.Hour), true)
+	equal(t, lease.Safe() && lease.SafeUntil() <= validityEnd(sent, time.Hour), true)
 }
 
-func TestATurnIsKeptThoughASecondOutageMeetsItsRenewal(t *testing.T) {
+func TestAnOfferIsKeptThoughASecondOutageMeetsItsRenewal(t *testing.T) {
 	c := answeringByHand(t)
 	c.session.config.ResolveFor = time.Millisecond
 	const ttl = 100 * time.Millisecond
 	acquired := later(func() (*Lease, error) { return c.Acquire(ctx, "a", Options{TTL: ttl, ManualRenewal: true}) })
-	c.answer(c.next(), queued{Place: 5})
-	turn := c.next()
+	c.answer(c.next(), queued{Waiter: 5})
+	offer := c.next()
 	time.Sleep(ttl)
-	c.answer(turn, granted{Token: 6, TTL: ttl})
+	c.answer(offer, granted{Token: 6, TTL: ttl})
 	c.next()
 	c.endRetries()
 	resolving := c.next()
@@ -109,11 +109,11 @@ func TestATurnIsKeptThoughASecondOutageMeetsItsRenewal(t *testing.T) {
 func TestOneClientsWaitsForANameAreServedInOrder(t *testing.T) {
 	c := connect(t, patient(t))
 	held := must(c.Acquire(ctx, t.Name(), long))
-	turns := make(chan *Lease)
+	offers := make(chan *Lease)
 	wait := func(ctx context.Context, value string, position int) {
 		go func() {
 			lease, _ := c.Acquire(ctx, t.Name(), Options{TTL: time.Hour, Value: value})
-			turns <- lease
+			offers <- lease
 		}()
 		eventually(t, func() bool {
 			c.rivals.mu.Lock()
@@ -127,10 +127,10 @@ func TestOneClientsWaitsForANameAreServedInOrder(t *testing.T) {
 		wait(ctx, fmt.Sprint(i), i+2)
 	}
 	cancel()
-	equal(t, <-turns == nil, true)
+	equal(t, <-offers == nil, true)
 	for i := 0; i < 5; i++ {
 		failsAs(t, held.Release(ctx), nil)
-		held = <-turns
+		held = <-offers
 		equal(t, must(c.Get(ctx, t.Name())).Holders[0].Value, fmt.Sprint(i))
 	}
 	equal(t, len(locked(&c.rivals.mu, &c.rivals.queues)), 0)

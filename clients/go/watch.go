@@ -61,7 +61,7 @@ func (c *Client) List(ctx context.Context, prefix, after string) (names []NameIn
 	}
 	var pieces []piece
 	if first.More {
-		pieces = c.pullPage(ctx, wanted, first, leastPatience+2*least(Now().Sub(began), 250*time.Millisecond))
+		pieces = c.pullPage(ctx, wanted, first, leastTimeout+2*least(Now().Sub(began), 250*time.Millisecond))
 	}
 	if len(pieces) == 0 {
 		pieces = []piece{first}

@@ -35,7 +35,7 @@ type window struct {
 	stale      linked.List     // The ordinary tasks that wait for spare capacity, oldest first.
 	hurried    linked.List     // The urgent tasks that are out.
 	batch      linked.List     // The ordinary tasks that are out.
-	taken      int             // Places.
+	taken      int             // Waiters.
 	out        [departures]int // A promoted task stays in its batch, or an outage would draw the whole backlog out.
 	laterParts int             // Those of commits that wait. A commit counts as one task.
 	upkeepWent bool            // It was the last ordinary task to leave.

@@ -24,7 +24,8 @@ type sentWrite struct {
 	keepAlive keepAlive // Zero for any other request.
 }
 
-// answeringByHand plays a cluster that has no room for groups, so each lease and place sends its own calls.
+// answeringByHand plays a cluster that has no room for groups, so each lease and waiter sends its own
+// calls.
 func answeringByHand(t *testing.T) *byHand {
 	c := &byHand{Client: connect(t, patient(t)), t: t}
 	must(c.Revoke(ctx, "nothing", 0))
@@ -181,7 +182,7 @@ func TestBatchesOfCostlyWritesGrowOnlyWhileTheRateKeepsUp(t *testing.T) {
 func TestAConfirmAndADueRenewalOvertakeTheBatch(t *testing.T) {
 	c := answeringByHand(t)
 	later(func() (*Lease, error) { return c.Acquire(ctx, "a", long) })
-	c.answer(c.next(), queued{Place: 5})
+	c.answer(c.next(), queued{Waiter: 5})
 	equal(t, c.next().urgent, true)
 	c.revoke()
 	equal(t, c.next().urgent, false)
@@ -208,7 +209,7 @@ func TestWaitingRenewalsShareARequestThatIsSentAfterAllWereAskedFor(t *testing.T
 	asked := Now()
 	c.answer(batch, Revocation{})
 	c.answer(c.next(), renewed{time.Hour})
-	equal(t, least(must(first()), must(second())) >= believeUntil(asked, time.Hour), true)
+	equal(t, least(must(first()), must(second())) >= validityEnd(asked, time.Hour), true)
 }
 
 func TestARenewalDoesNotShareARequestThatIsOut(t *testing.T) {
@@ -382,6 +383,18 @@ func TestTheRegistrationThatARenewalBeginsIsUrgent(t *testing.T) {
 	c.answer(c.next(), failed{Reason: failedUnknownClient})
 	eventually(t, func() bool { return identityOf(c.Client) == nil })
 	c.renewDetached(1)
+	registration := c.next()
+	equal(t, []any{registration.write, registration.urgent}, []any{write{}, true})
+}
+
+func TestTheRegistrationThatAnAdoptionWaitsForBecomesUrgent(t *testing.T) {
+	c := answeringByHand(t)
+	c.revoke()
+	c.answer(c.next(), failed{Reason: failedUnknownClient})
+	eventually(t, func() bool { return identityOf(c.Client) == nil })
+	c.revoke()
+	equal(t, c.next().urgent, false)
+	go c.Adopt(ctx, Handle{1, 2}.Saved(), Options{})
 	registration := c.next()
 	equal(t, []any{registration.write, registration.urgent}, []any{write{}, true})
 }

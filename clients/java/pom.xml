@@ -11,7 +11,12 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The tests need a cluster, so tests/clients builds and runs them. -->
     <maven.test.skip>true</maven.test.skip>
+    <build.folder>${project.basedir}/target</build.folder>
   </properties>
+
+  <build>
+    <directory>${build.folder}</directory>
+  </build>
 
   <dependencies>
     <dependency>

@@ -186,13 +186,13 @@ func (l *Lock) resign(ctx context.Context) error {
 		return nil
 	}
 	// OnStoppedLeading waits for us, so we must not wait out a partition.
-	patience, released := time.NewTimer(safeFor/4), make(chan error, 1)
-	defer patience.Stop()
+	timeout, released := time.NewTimer(safeFor/4), make(chan error, 1)
+	defer timeout.Stop()
 	go func() { released <- l.client.Release(ctx, handle) }()
 	select {
 	case err := <-released:
 		return err
-	case <-patience.C:
+	case <-timeout.C:
 		return fmt.Errorf("tidelock: the release of %s has had no answer yet", l.name)
 	}
 }

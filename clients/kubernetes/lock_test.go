@@ -205,8 +205,8 @@ func loseFirstTerm(t *testing.T) (update func() error) {
 	return update
 }
 
-func succeedsWithin(patience time.Duration, attempt func() error) bool {
-	for limit := time.Now().Add(patience); attempt() != nil; time.Sleep(10 * time.Millisecond) {
+func succeedsWithin(timeout time.Duration, attempt func() error) bool {
+	for limit := time.Now().Add(timeout); attempt() != nil; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(limit) {
 			return false
 		}

@@ -47,6 +47,31 @@ groups:
           summary: "No monitor can be scraped, so no other alert can fire."
           runbook: docs/runbook.md#tidelockunmonitored
 
+      - alert: TidelockDiverged
+        expr: max by (cluster_id) (increase(tidelock_fingerprint_mismatches_total[1h])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Two replicas of {{ $labels.cluster_id }} have had different states for one log."
+          runbook: docs/runbook.md#tidelockdiverged
+
+      - alert: TidelockInDoubt
+        expr: max by (cluster_id) (avg_over_time(tidelock_sequencer_slows_lease_time[2m])) > 0.5
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.cluster_id }} doubts that it hears all holders, so leases pass on late."
+          runbook: docs/runbook.md#tidelockindoubt
+
+      - alert: TidelockZoneAtRisk
+        expr: |
+          max by (cluster_id, zone) (tidelock_survives_zone_loss) == 0
+          and on (cluster_id) tidelock_serving == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The loss of zone {{ $labels.zone }} would stop {{ $labels.cluster_id }}."
+          runbook: docs/runbook.md#tidelockzoneatrisk
+
       - alert: TidelockServerSilent
         expr: max by (cluster_id, server) (tidelock_up) == 0
         for: 2m

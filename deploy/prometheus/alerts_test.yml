@@ -345,3 +345,45 @@ tests:
       - expr: *TidelockUnlistedProxy
         eval_time: 16m
         exp_samples: [{labels: '{cluster_id="c"}', value: 1}]
+
+  - name: One mismatch of fingerprints is enough
+    interval: 15s
+    input_series:
+      - series: 'tidelock_fingerprint_mismatches_total{cluster_id="c",server="replica-1"}'
+        values: 0x8 1x8
+    promql_expr_test:
+      - expr: &TidelockDiverged count by (cluster_id) (ALERTS{alertname="TidelockDiverged",alertstate="firing"})
+        eval_time: 2m
+      - expr: *TidelockDiverged
+        eval_time: 4m
+        exp_samples: [{labels: '{cluster_id="c"}', value: 1}]
+
+  - name: A minute of doubt is no alarm, but doubt that keeps coming back is
+    interval: 15s
+    input_series:
+      - series: 'tidelock_sequencer_slows_lease_time{cluster_id="brief",server="sequencer-0"}'
+        values: 0x4 1x4 0x15
+      - series: 'tidelock_sequencer_slows_lease_time{cluster_id="c",server="sequencer-0"}'
+        values: 1x3 0 1x3 0 1x3 0 1x3 0 1x4
+    promql_expr_test:
+      - expr: &TidelockInDoubt count by (cluster_id) (ALERTS{alertname="TidelockInDoubt",alertstate="firing"})
+        eval_time: 2m
+      - expr: *TidelockInDoubt
+        eval_time: 5m
+        exp_samples: [{labels: '{cluster_id="c"}', value: 1}]
+
+  - name: A restart puts a zone at risk only briefly
+    interval: 1m
+    input_series:
+      - series: 'tidelock_survives_zone_loss{cluster_id="c",zone="a"}'
+        values: 0x20
+      - series: 'tidelock_survives_zone_loss{cluster_id="c",zone="b"}'
+        values: 0x5 1x14
+      - series: 'tidelock_serving{cluster_id="c"}'
+        values: 1x20
+    promql_expr_test:
+      - expr: &TidelockZoneAtRisk count by (zone) (ALERTS{alertname="TidelockZoneAtRisk",alertstate="firing"})
+        eval_time: 14m
+      - expr: *TidelockZoneAtRisk
+        eval_time: 16m
+        exp_samples: [{labels: '{zone="a"}', value: 1}]

@@ -104,6 +104,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-preemptor-with-a-token-lost-its-place](a-preemptor-with-a-token-lost-its-place.md): a preemptor that named a token could not join again.
 - [a-cancelled-adoption-lapsed-early](a-cancelled-adoption-lapsed-early.md): a cancelled adoption was kept for two thirds of a TTL.
 - [resign-during-an-adoption](resign-during-an-adoption.md): `resign` said that nobody leads during an adoption.
+- [an-evicted-gang-stayed-in-line](an-evicted-gang-stayed-in-line.md): a `Cancel` under a new identity did nothing, and the checker blamed a right `busy`.
 - [a-rotation-ended-waits](a-rotation-ended-waits.md): a rotation with no grace ended waits.
 - [a-clean-up-undid-a-transfer](a-clean-up-undid-a-transfer.md): an automatic release undid a transfer or a hand-off.
 - [a-preemptor-met-its-cancelled-place](a-preemptor-met-its-cancelled-place.md): a preemptor met its own cancelled place.
@@ -281,6 +282,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [far-newcomer](far-newcomer.md): a replaced disk that was 25 ms away was never admitted.
 - [random-lasting-faults](random-lasting-faults.md): a sweep that finds standstills, and six more faults that it found.
 - [forwards-and-answers](forwards-and-answers.md): a sequencer that lost only `Forward` or only `Answers` was never replaced.
+- [a-slow-disk-behind-broken-links](a-slow-disk-behind-broken-links.md): three ways in which a leader kept a group on a very slow disk, or stopped it for good.
+- [a-proxy-stayed-on-a-flapping-link](a-proxy-stayed-on-a-flapping-link.md): the two conditions for a detour never held together.
 - [three-slow-seeds](three-slow-seeds.md): **open.** Three mixes of lasting faults in which a call takes over 10 s.
 - [a-crash-loop-that-answers-ticks](a-crash-loop-that-answers-ticks.md): a leader that heard no other sequencer never made way.
 - [far-replicas](far-replicas.md): **partly open.** A replica that was 25 ms away never fetched a snapshot, and longer round trips kept elections from ending.
@@ -350,6 +353,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [an-offer-before-the-refusal](an-offer-before-the-refusal.md): `accept-loss` could offer its code beside a live server.
 - [a-proxy-that-the-spare-could-not-ask](a-proxy-that-the-spare-could-not-ask.md): a spare never acted after `add-proxy`.
 - [a-restore-that-guessed-a-limit](a-restore-that-guessed-a-limit.md): it undid a `set-limit`; and a stopped backup left its draft.
+- [files-that-missed-a-move](files-that-missed-a-move.md): commands, monitors and spares did not follow `replace`.
 - [files-and-the-logged-members](files-and-the-logged-members.md): a spare's zone and address, a running monitor, and the founders' names.
 
 ## Flow control and lease time
@@ -357,6 +361,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-renewal-behind-a-failed-one](a-renewal-behind-a-failed-one.md): after a power cut, a second renewal stayed ordinary although the first had failed, and its lease expired.
 - [dead-keys-filled-the-backlog](dead-keys-filled-the-backlog.md): a revoked or rate-limited key expired the leases of other principals.
 - [junk-used-up-the-rejections](junk-used-up-the-rejections.md): a host with no key expired the leases behind a NAT.
+- [a-late-report-of-a-slow-disk](a-late-report-of-a-slow-disk.md): a delayed datagram made an outage take over 100 ms from a lease.
 - [a-flapping-link](a-flapping-link.md): many short outages expired leases that one long outage did not.
 - [a-restart-with-fewer-threads](a-restart-with-fewer-threads.md): **open.** Threads that no longer exist slow lease time for 30 s.
 - [sessions-drained-leases](sessions-drained-leases.md): **partly open.** Each new session of an outage took 95 ms from every lease.
@@ -394,7 +399,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [false-alarms-of-lease-time](false-alarms-of-lease-time.md): drained proxies, slow syncs, a blinking link and short pauses delayed every handover.
 - [a-flood-with-no-key](a-flood-with-no-key.md): a stranger's datagrams filled a frontend's socket, and slowed lease time.
 - [an-outage-used-up-a-grace](an-outage-used-up-a-grace.md): an old key's grace ran while nobody could use it.
-- [two-bounds-that-one-seed-hid](two-bounds-that-one-seed-hid.md): an idle client keeps an overload's timeout, and a mixed flood exceeds its rate; both are open.
+- [two-bounds-that-one-seed-hid](two-bounds-that-one-seed-hid.md): an idle client keeps an overload's timeout, which is open, and a mixed flood exceeded its rate.
 
 ## Tests
 
@@ -402,7 +407,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [tests-left-the-shipped-timeout](tests-left-the-shipped-timeout.md): tests of real processes ran only with a failure timeout of 1 s.
 - [a-full-network-stays-full](a-full-network-stays-full.md): after a burst, the clients' copies keep a network's queue full (open).
 - [two-false-alarms-of-the-simulator](two-false-alarms-of-the-simulator.md): two checks were stricter than their promises.
-- [a-sweep-of-fresh-seeds](a-sweep-of-fresh-seeds.md): no wrong answer, and a leader that is stuck in a rebuild.
+- [a-sweep-of-fresh-seeds](a-sweep-of-fresh-seeds.md): no wrong answer, and a leader that was stuck in a rebuild.
 - [tests-for-open-bugs](tests-for-open-bugs.md): tests for open bugs that had none, and fixes that were undone to see their tests fail.
 - [review-of-keys](review-of-keys.md): each procedure for a stolen key, followed by a reader who did not write it.
 - [review-of-libraries](review-of-libraries.md): a second reading of the libraries' fixes, and of the tests that they changed.

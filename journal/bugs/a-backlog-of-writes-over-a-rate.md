@@ -11,7 +11,7 @@ None expired with 16 writes under way, or at the default rate.
 While requests are waiting and the client is not over a rate, each batch may cost twice as much as the last, up to 1,024.
 Without that last bound, the Python case still lost 68 to 92 leases, since its batches had grown before the frontend learned of the lower rate.
 
-**Tests.** `RateOfOneHolder.ItsOwnCostlyWrites…`, `Window.BatchesOfCostlyWrites…` and the twins in Go and Python. On real processes, none of the cases above loses a lease now.
+**Tests.** `RateOfOneHolder.ItsOwnCostlyWrites…`, `SendWindow.BatchesOfCostlyWrites…` and the twins in Go and Python. On real processes, none of the cases above loses a lease now.
 
 **Cost.** A round trip carries at most 22 revokes, 32 `acquire_all` of 16 names, 64 lists or 103 watches, where it carried 128, and a burst takes two round trips to get there.
 That is less than the default rate allows once a round trip takes 50 ms, so more of a long backlog of them then ends as not executed. Other requests are batched as before, but wait behind that backlog.

@@ -8,4 +8,4 @@
 
 **Fix.** The report has the highest slot that was saved in any view. It costs nothing.
 
-**Test.** `Sequencer.ReportsEveryAcknowledgedSlotAsSaved…`.
+**Test.** `Sequencer.ReportsEveryAcknowledgedSlotAsCommitted…`.

@@ -10,6 +10,6 @@
 Following the frontend's own round trip was tried first: a flood lengthened it, and so raised its own cap, until lease time ran at 3%.
 The usual time to save will not do either: it takes seconds to follow a disk that turns slow.
 
-**Tests.** `SmallWindows.SlowDisksExpireNoLeaseOfNine…`, `Directory.SlowSaves…`, and `UrgentFlood.OfOneHostAtEveryProxyDoesNot…` for the first try.
+**Tests.** `SmallWindows.SlowDisksExpireNoLeaseOfNine…`, `Directory.SlowCommits…`, and `UrgentFlood.OfOneHostAtEveryProxyDoesNot…` for the first try.
 
 **Cost.** A heartbeat's reply has a new field. There is [still a limit](../holders-against-waiters.md), up to four times as high.

@@ -9,6 +9,6 @@
 **Fix.** The service removes the oldest places first. So the commands of earlier releases are right too.
 That applies from cluster version 3 on; see [the design](../causes-decide.md).
 
-**Test.** `ClearingALongLine.EndsAGangsWait…`.
+**Test.** `ClearingALongQueue.EndsAGangsWait…`.
 
 **Cost.** A clearing that is interrupted may have removed live waiters and left dead ones.

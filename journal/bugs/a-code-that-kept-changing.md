@@ -2,7 +2,7 @@
 
 **Found by:** the test below, in the suite.
 
-**How it showed.** `AcceptLoss.GoesOnWhenAQuorumOfDifferentSavedLogsElectsNoLeader` failed in every build, once [copies](copies-that-voted-twice.md) were told apart.
+**How it showed.** `AcceptLoss.GoesOnWhenAQuorumOfDifferentCommittedLogsElectsNoLeader` failed in every build, once [copies](copies-that-voted-twice.md) were told apart.
 The group could not go on, and `accept-loss` refused each code that it had just printed.
 
 **Cause.** The code includes the date of each replica's last session, so that it is of no use in a later incident. In that state a leader now starts a view and opens a session,

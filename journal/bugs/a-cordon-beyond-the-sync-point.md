@@ -58,7 +58,7 @@ the source could keep its state, and remember the cordons that it lifted beyond 
 
 ## The rule that replaced it: execute nothing, and hold whatever a tail mentions
 
-A **tail** is a remaining log beyond the state from which the new history begins. Every replica of that history reports what its tail mentions (`leases/tail.h`).
+A **tail** is a remaining log beyond the state from which the new history begins. Every replica of that history reports what its tail mentions (`leases/tails/tail.h`).
 The command merges the reports and lists the result, and the source puts it in the first snapshot. So the holds are there even if the command dies.
 
 | a tail mentions | the new history has |

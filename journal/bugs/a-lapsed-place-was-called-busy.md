@@ -13,6 +13,6 @@ At cluster version 3 the receipt keeps the end of the wait, and the acquire runs
 
 A `preempt` joins again too, and [revokes nobody anew](a-preemptor-revoked-twice.md). With a key it also does so after its line is cleared.
 
-**Test.** `test_a_wait_whose_place_lapsed…` in `waits_test.py`; `Relayed.AKeyedWaitWhosePlaceLapsed…`, `Relayed.AWaitWhoseEndWasRecorded…`; Java's `aPreemptorWhosePlaceEndsGoesOnWaiting`.
+**Test.** `test_a_wait_whose_place_lapsed…` in `waits_test.py`; `Relayed.AKeyedWaiterThatLapsed…`, `Relayed.AWaitWhoseEndWasRecorded…`; Java's `aPreemptorWhosePlaceEndsGoesOnWaiting`.
 
 **Cost.** A new kind of record in snapshots.

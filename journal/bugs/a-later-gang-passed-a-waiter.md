@@ -24,5 +24,5 @@ On a real cluster, a command that was paused for 0.8 s or 4 s at its turn now ge
 
 **Cost.** Such a gang waits for one more holder.
 
-**Still open.** A client confirms 128 turns in a round trip, and a turn lasts 500 ms. With 1,000 turns at once and a round trip of 160 ms, 4 of 20 rivals got ahead (`ManyWaitsAndARival.LoseNoTurnWhenAllComeAtOnceOnASlowPath`).
+**Still open.** A client confirms 128 turns in a round trip, and a turn lasts 500 ms. With 1,000 turns at once and a round trip of 160 ms, 4 of 20 rivals got ahead (`ManyWaitsAndARival.LoseNoOfferWhenAllComeAtOnceOnASlowPath`).
 A fix needs one request that confirms many turns. We have not built that.

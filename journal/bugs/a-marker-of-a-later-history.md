@@ -17,7 +17,7 @@ Harmless markers refute nothing:
 
 **A sibling.** `status` compared markers with the longest log, and elections with the best. Beside a long unsaved tail the group waited, and `status` did not say to reboot no replica. Both now use `rank_of_log`.
 
-**Tests.** `AcceptedLoss.TheMarkersOfEmptyDisksKeepTheOldHistory…` and `Diagnosing.ALongUnsavedTail…`. For the harmless cases: `AcceptedLoss.MarkersOfTheOldHistory…`, `AcceptedLoss.AMarkerOfALaterHistory…` and `Trust.AMarkerTellsOfNoHistory…`.
+**Tests.** `AcceptedLoss.TheMarkersOfEmptyDisksKeepTheOldHistory…` and `Diagnosing.ALongUncommittedTail…`. For the harmless cases: `AcceptedLoss.MarkersOfTheOldHistory…`, `AcceptedLoss.AMarkerOfALaterHistory…` and `Trust.AMarkerTellsOfNoHistory…`.
 
 **Cost.** Up to 9 more bytes in a promise, and 18 in a report. An operator who goes back to an earlier history on purpose, and empties the later one's disks, needs a verified majority of the earlier one, or `accept-loss`.
 A second set that never granted [stops the real disks too](a-marker-of-a-set-that-never-granted.md), which is an open bug.

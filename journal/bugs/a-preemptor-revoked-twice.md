@@ -12,4 +12,4 @@ It then waited at the back of the line. So it now joins again with a `Preempt` w
 
 **Cost.** One more round trip at version 2. The preemptor goes behind other preemptors, and a waiter can get in while it has no place.
 
-**Tests.** `Successors.APreemptorThatJoinsTheLineAgainRevokesNobody` and `…IsStillFirst`, and Go's tests of those names.
+**Tests.** `Successors.APreemptorThatJoinsTheQueueAgainRevokesNobody` and `…IsStillFirst`, and Go's tests of those names.

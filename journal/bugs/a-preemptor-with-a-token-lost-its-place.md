@@ -8,6 +8,6 @@
 
 **Fix.** After that refusal, a preemptor that has had a place asks with no new victim. C++, Go, the gateway and the service's receipts all do so. It still names its victim first, so that in a semaphore it waits for that holder. The gateway now also takes another place for a preemption with no idempotency key whose line was cleared.
 
-**Tests.** `Successors.APreemptorJoinsTheLineAgainThough…`, its Go twin, `Relayed.APreemptorJoinsAgainThough…`, `test_a_preemptor_whose_victim_was_replaced…`. `Relayed.AReceiptTellsWhether…` relied on the refusal, and now fails its preemption with a condition.
+**Tests.** `Successors.APreemptorJoinsTheQueueAgainThough…`, its Go twin, `Relayed.APreemptorJoinsAgainThough…`, `test_a_preemptor_whose_victim_was_replaced…`. `Relayed.AReceiptTellsWhether…` relied on the refusal, and now fails its preemption with a condition.
 
 **Cost.** One more write on that path. The receipts' rule is behind cluster version 3.

@@ -23,7 +23,7 @@ In the C++ client's simulated world, with 1,000 leases of 3 s, these loads put n
 | with the service's rule | 250 | 60 | 30 |
 | with all three | 250 | 250 | 250 |
 
-**Tests.** `FullResultTable.ARenewalOrAReleaseHasRoom…`, `Window.BusyAnswersThatFill…` and `Window.AWholeBatchThatFindsNoRoom…`;
+**Tests.** `FullResultTable.ARenewalOrAReleaseHasRoom…`, `SendWindow.BusyAnswersThatFill…` and `SendWindow.AWholeBatchThatFindsNoRoom…`;
 `TestTheOldestFewUrgentWrites…` in Go, and `test_the_oldest_few_without_room…` in Python.
 
 **Cost.** The same log now gives other results, so this is part of disk format 11 and wire version 5. A reserve can be 2 KiB larger.
@@ -35,6 +35,8 @@ An urgent write can be refused up to seven more times. A refused batch still hol
 
 With 130 callers, names of 248 bytes and values of 256, Go lost all 1,000 leases at 20 ms, and C++ over 900 at 30 ms. With short names, C++ lost 100 at 30 ms. At the default quota it lost none.
 Only a few such answers fit a reserve, so a refused batch holds the write numbers for dozens of round trips, and the renewals wait behind it.
-The renewals' own results took over half of the reserve. They no longer count, within the same 4 KiB (`Window.RenewalsLeaveTheReserve…`).
+The renewals' own results took over half of the reserve. They no longer count, within the same 4 KiB (`SendWindow.RenewalsLeaveTheReserve…`).
 That helps, but in an independent tester's runs Go still lost leases in 1 of 7 at 25 ms and 2 of 7 at 30 ms, and had as little as 0.05 s to spare at 20 ms.
-Beyond that, a batch would have to shrink after a refusal, in all three libraries. `Window.TheLongestBusyAnswers…` is expected to fail.
+Beyond that, a batch would have to shrink after a refusal, in all three libraries. `SendWindow.TheLongestBusyAnswers…` is expected to fail.
+
+A later trial in C++ capped batches at 64, 32 or 16 requests for a second after each such refusal. The test failed with each. We did not trace why; the first batch leaves before any refusal.

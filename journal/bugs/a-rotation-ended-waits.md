@@ -45,9 +45,10 @@ That gives the command 250 to 500 ms to write the file, and not 2 s. After that 
 
 **Cost.** A release under a key that has ended for good hears so up to 2 s later, and the client's other ordinary calls can wait behind it meanwhile. `close` can then take its whole second.
 
-## Still open: an evicted client's search in that moment
+## An evicted client's search in that moment
 
-A client that was evicted reads a name to find what an unknown call won. A denial of that read ends the search, so the name stays taken until the lease expires.
-This was found by reading, and `Leftovers.AnEvictedClientsSearch…` shows it in the C++ client. That test is expected to fail. Go was not tested.
+A client that was evicted reads a name to find what an unknown call won. A denial of that read ended the search, so the name stayed taken until the lease expired. This was found by reading.
 
-A fix was not tried. `Client::release_by_secret` would read again after such a denial, for the 2 s that releases get.
+**Fix.** In C++ and Go, the search reads again after such a denial, for the 2 s that releases get.
+
+**Tests.** `Leftovers.AnEvictedClientsSearch…`, `TestASearchForWhatAnUnknownCallWon…`.

@@ -13,7 +13,7 @@ the libraries route notices by token, and the first thread would still have lost
 **Tests.** `DeadWaiters.AskingAgain…`, `DeadWaiters.ACallThatIsRefused…`, and `Model.*`.
 
 **Cost.** A log replays to a different state. A place that its client never heard of keeps it out of that line for up to 33 s, where it was 3 s. It still gets a name that is free.
-The libraries do not wait for that: they release what an unknown call won as soon as they get through (`ForgottenPlace.*`).
+The libraries do not wait for that: they release what an unknown call won as soon as they get through (`ForgottenWaiter.*`).
 
 **The first fix had a bug.** The place stayed until the grant, so it still counted when the quota was checked, and a principal at its `--max-leases` was refused a free name.
-The check now leaves out the places that the grant ends. `DeadWaiters.AForgottenPlace…`.
+The check now leaves out the places that the grant ends. `DeadWaiters.AForgottenWaiter…`.

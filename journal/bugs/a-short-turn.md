@@ -8,6 +8,6 @@
 
 **Fix.** A skipped place lasts 31 s: the promised 30, and the second within which a waiter polls.
 
-**Test.** `WaiterWithAShortTurn.*`. The model in `Model.*` has the new length too.
+**Test.** `WaiterWithAShortOffer.*`. The model in `Model.*` has the new length too.
 
 **Cost.** A dead waiter counts against `--max-waiters` for a second longer.

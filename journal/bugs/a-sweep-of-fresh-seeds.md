@@ -17,9 +17,10 @@
 **Cause.** `Executor::submit_rebuilding` tells the failure detector of work in every turn, whether or not the state machine has finished a job. The timer that finds a stuck state machine watches only slots.
 The leader would make way for a follower that is 1,024 slots ahead, but a sequencer that gets no answers stamps two slots a second.
 
-**What a fix would take.** That timer would have to cover the jobs of a rebuild. If its limit is too short for a large state or a slow disk, a cold start has election after election. That needs runs with ten million leases, and was not tried.
+**Fix.** The first plan was a timer for the jobs of a rebuild, whose limit might be too short for a large state. None is needed. A replica that rebuilds reports slot 0 as executed, so the rule for a follower that is far ahead
+already covered every log of over 1,024 slots, and only young clusters stood still. Now any executed slot is far ahead of a rebuild. Nothing changes for a large state.
 
-**Test.** `Standstill.ALeaderWhoseStateMachineIsStuckInARebuild…` is expected to fail.
+**Test.** `Standstill.ALeaderWhoseStateMachineIsStuckInARebuild…`.
 
 ## The other four
 

@@ -25,5 +25,21 @@
 
 **Cost.** One read of a page for each write that reaches the end of its file. The journal's thread makes those writes, and not io_uring. Every write has up to two more pages checksummed.
 
-**Limit.** A truncation at that very moment still goes unnoticed if it takes only zeros, as from a spare segment, or what the write puts back. The file then has all its bytes, so nothing is lost.
-`GrowingFile.ThatIsASpareSegment…` is expected to fail. A last byte of 1 in each piece of a spare passed it, and was taken out again: the tests that damage a journal find its end by the zeros.
+**Limit.** A truncation at that very moment goes unnoticed if it takes only what the write puts back. The file then has all its bytes.
+
+## A spare segment
+
+The page that is read back shows nothing if it held only zeros, as in a spare segment that is being filled. Nothing was lost, but the hole made the first syncs in that file slower.
+
+| option | verdict |
+|---|---|
+| A last byte of 1 in each piece | It passed, and was taken out again: the tests that damage a journal find its end by the zeros. |
+| Give the file its full size first | By reasoning: a crash would then leave a sparse file that looks finished, which is the same harm, and more likely. |
+| **Append the zeros** | Chosen. |
+
+**Fix.** A write of only zeros that begins at the known end of its file has `O_APPEND`. So it cannot give a truncated file its size back, and a check of the size afterwards fails. An appended write overwrites nothing, and no stored byte changes.
+A truncation to an odd length makes a direct append fail, so the fallback to the page cache keeps `O_APPEND`. NFS refuses that flag beside `O_DIRECT`, and there the write is as it was. That was not run.
+
+**Tests.** `SpareSegment.*` truncates inside the call of `pwrite`. It replaces `GrowingFile.ThatIsASpareSegment…`, which punched the hole that such a truncation no longer leaves.
+
+**Cost.** One more `fstat` for each piece of a spare segment.

@@ -56,4 +56,11 @@ Seed 20500972644076672 misses "a calm call takes about one datagram each way", w
 A frontend's estimate of the latency starts at 2 ms and follows 128 calls, so it needs seconds to reach this fleet's. Meanwhile clients send needless copies: 478 in 3,677 datagrams, after a mean advice of 3.0 ms where the median call takes 3.1 ms.
 The datagrams for each call fall from 1.24 to 1.11 during the calm second, and the bound is 1.15. The estimator has not changed since 8d013286, so this looks like an old bug that timing moved. The commit that tipped the seed was not sought.
 
-Six seconds later they are at 1.02. It is open, and `Overload.AFleetSendsNoNeedlessCopies…` is expected to fail. Giving the first samples more weight should mend it. That was not tried.
+Six seconds later they are at 1.02.
+
+It is open, and `Overload.AFleetSendsNoNeedlessCopies…` is expected to fail.
+
+**The attempt** (1dc2830c, undone in the next commit). The estimate was the plain mean of the first 128 calls, in which the first guess counted as eight. That passed the test; with sixteen, it just missed.
+`Overload.ABusyProxy…` and `Overload.AFleetSendsLittleMore…` no longer showed their bugs either, and why was not traced. But it moves the timing of every run, and three tests that keep their bounds only at some seeds then failed:
+`slow-standby` and `slow-proxy` of `AtThePeak`, by 0.20 and 0.11 s, and `OverloadedFrontend.LeavesNoSlowRetriesBehindAtEight…`, at 7 of 12. A unit test of the advice failed too.
+To try weights until those pass would only choose seeds. So this waits for the two bugs behind them: the one above, and [an idle client's timeout](two-bounds-that-one-seed-hid.md).

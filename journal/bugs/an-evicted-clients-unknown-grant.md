@@ -16,4 +16,4 @@ The read is now repeated a second later. Go repeats a read that timed out, and a
 
 **Cost.** Two reads for each such name, and a release for each newer holder. An acquire that won only a place needs none, since the place lapses.
 
-**Tests.** `Leftovers.WhatAnUnknownCallWon…`, and Go's test of that name; `Leftovers.AnEvictedClientGivesBack…`; `Leftovers.ATurnThatAnEvictedWaiterWon…`, also in Go; `Leftovers.AnEvictedWaiterDoesNotWait…`.
+**Tests.** `Leftovers.WhatAnUnknownCallWon…`, and Go's test of that name; `Leftovers.AnEvictedClientGivesBack…`; `Leftovers.AnOfferThatAnEvictedWaiterWon…`, also in Go; `Leftovers.AnEvictedWaiterDoesNotWait…`.

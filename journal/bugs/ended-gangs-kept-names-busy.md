@@ -9,6 +9,6 @@
 **Fix.** A line drops the claim of a gang that is over wherever it meets one, as it does an expired claim. A hand-off or a revocation of the lease ends a waiting gang.
 That applies from cluster version 3 on; see [the design](../causes-decide.md).
 
-**Test.** `DeferredChanges.ANameIsFree…`, `…AWaitingGangLeavesItsLines…`, `GangsInLine.ANameIsNotBusy…`.
+**Test.** `DeferredChanges.ANameIsFree…`, `…AWaitingGangLeavesItsLines…`, `QueuedGangs.ANameIsNotBusy…`.
 
 **Cost.** Two lookups whenever a line meets a member. As with expired claims, one request drops only a few dozen from one line.

@@ -13,4 +13,4 @@
 
 A stream that is closed (`>&-`) counts as `/dev/null`: nobody wanted it, and no socket may take its descriptor.
 
-**Tests.** `operators/exit_codes_test.py`, `ClearingALine.*` and `Arguments.ADurationCannot…`.
+**Tests.** `operators/exit_codes_test.py`, `ClearingAQueue.*` and `Arguments.ADurationCannot…`.

@@ -17,3 +17,6 @@ A plain limit on open renewals would not do: one hung gateway behind a load bala
 Each answer lets 64 more renewals begin. Those that open a connection beyond the balancer's limit hang, and are repeated up to an eighth of the TTL later.
 With TTLs of 10 s and `maxconn` from 50 to 150, recovery took up to 1 s longer than at 400, and no lease lapsed. `SilenceTest.aBacklogOfRenewalsFitsALoadBalancer` is expected to fail.
 A window of 64 renewals beyond the newest answered one was considered, and not built: at 100 ms an answer it allows 640 a second, and 1,000 leases of 3 s need 1,000.
+
+Keep-alives make 64 requests enough for most holders, so the window was thought through again, and again not built. Leases that are renewed alone still need more, as all do beside a gateway of 0.4.0.
+A window that grows with their number and the time of an answer would serve them. But on overloaded cores that time grows with the window, so the case above would stay as it is. This is reasoning; nothing was run.

@@ -29,14 +29,14 @@ Making those polls ordinary would let any flood under the same key have live wai
 In the simulator, on 216 mixes of leases, waits and backlogs at rates from 30 to 100, lone reads failed 18 times where they had failed 48 times, and as many turns were kept.
 Slowing the polls whenever the client is over its rate was tried first. It expired a lease: the refusals stop, and then all 32 polls leave at once.
 
-**Tests.** `ManyWaits.LeaveAShareOfASmallRate…`, `ManyWaitsAndARival.LoseNoTurnWhileTheirPollsAreSlow…`, `TestOverTheRatePollsSlowDown…` and `test_over_the_rate_polls_slow_down…`.
+**Tests.** `ManyWaits.LeaveAShareOfASmallRate…`, `ManyWaitsAndARival.LoseNoOfferWhileTheirPollsAreSlow…`, `TestOverTheRatePollsSlowDown…` and `test_over_the_rate_polls_slow_down…`.
 
 **Cost.** While reads starve, a turn depends on its notices, since it lasts only 500 ms.
 
 ## Still open
 
 - **Turns are lost behind a backlog of writes** (D6, P8a), found by an independent tester of that fix. A batch takes 128 numbers, the client's own renewals take 32 more, and the polls stop.
-  With 2 or 4 waits and 20 leases at a rate of 50, C++ and Python lost 9 of 20 turns, against 1 of 20 before. The fix stays, since the old bug lost leases. `ManyWaitsAndARival.LoseNoTurnIfTheyAreFour…`.
+  With 2 or 4 waits and 20 leases at a rate of 50, C++ and Python lost 9 of 20 turns, against 1 of 20 before. The fix stays, since the old bug lost leases. `ManyWaitsAndARival.LoseNoOfferIfTheyAreFour…`.
   Letting up to four places go on polling once a second was tried. That test passed, but the polls took numbers from the renewals: at a rate of 30 with 20 leases and 128 writes, 16 and 20 leases expired where 3 and 14 had.
   [Smaller batches](a-backlog-of-writes-over-a-rate.md#still-open) kept more turns, but had regressions of their own. So no one rule covered this, the reads and the costly writes.
 - **Reads still starve** (P5b) if the renewals and one poll a second for each wait need most of the rate. Slower polls would skip live waiters, and so would ordinary ones. `ManyWaits.LeaveAShareOfATinyRate…`.

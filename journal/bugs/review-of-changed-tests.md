@@ -6,7 +6,7 @@ The other `review-of-*` files judge most of the changes, and their verdicts stan
 | change | reason | verdict |
 |---|---|---|
 | `WithFrontends.LeaseTime…`, `Sequencer.AStampsTime…` and the unit tests `LeaseTime.*` first answer a slot (038fd25). One expects 10 ms more. | [A session's clock starts later](sessions-drained-leases.md). | As strict. Without that the clock would not run, and its bound would hold for nothing. The 10 ms are a step that the set-up adds. |
-| `Waiting.AWaitWhoseConfirmWentUnanswered…` is deaf for 2.5 s, not 0.3 s (8cdaba9). | [An earlier answer now wins the lease](turn-given-back-after-an-outage.md). | As strict, with two more checks. `Waiting.AWaitWhoseTurnBecameUnknown…` covers what it no longer does. |
+| `Waiting.AWaitWhoseConfirmWentUnanswered…` is deaf for 2.5 s, not 0.3 s (8cdaba9). | [An earlier answer now wins the lease](turn-given-back-after-an-outage.md). | As strict, with two more checks. `Waiting.AWaitWhoseOfferBecameUnknown…` covers what it no longer does. |
 | `Model.*` keeps a skipped place for 31 s, not 30 (1149e77). | [A short turn](a-short-turn.md). | As exact, for the new rule. |
 | Python's `test_an_async_with_block_is_cancelled_by_doubt_alone` no longer wants the name free at once (8bf0a10). | [That was the bug](released-under-a-thread.md). | Stricter about safety. It gives the name up to 60 s to come free. |
 | `Client.AReleaseThatCouldNotBeSent…` fills the holders' reserve first (c0233b3). | [Handles at the quota](handles-at-the-quota.md). | As strict: it keeps the release from being sent, as before. |

@@ -6,7 +6,7 @@
 
 **What held.**
 
-- A place that its client never heard of does not keep the C++ client out of the line (`ForgottenPlace.*`). The audit's model allows the refusal, since `get` counts skipped waiters.
+- A place that its client never heard of does not keep the C++ client out of the line (`ForgottenWaiter.*`). The audit's model allows the refusal, since `get` counts skipped waiters.
 - The largest heartbeat and reply fit a datagram (`Directory.TheLargest…`).
 - One host's urgent flood leaves holders safe while slow disks raise its cap (`UrgentFlood.OfOneHostLeaves…`).
 - By reading: a host's digest is made by the frontend from its address. To match another's takes a choice of many addresses, which already defeats a shared rate.

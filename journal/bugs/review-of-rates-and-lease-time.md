@@ -27,5 +27,5 @@ The argument that dead proxies allow no fix [was too wide](../holders-against-wa
 | the bound in `SharedRate.AnotherHostsUrgentCallsLeave…` | Stricter: it is halved. |
 | the scenarios' `wake` | No older scenario has it, so they play as before. |
 
-**Seen to fail.** `…OneHostAtOneProxy…` fails at 0053776. With the fix taken out, so do the new scenario (in C++), both `DeadWaiters.AForgottenPlace…` and `Forwarding.AFrontendThatIsBehind…`.
+**Seen to fail.** `…OneHostAtOneProxy…` fails at 0053776. With the fix taken out, so do the new scenario (in C++), both `DeadWaiters.AForgottenWaiter…` and `Forwarding.AFrontendThatIsBehind…`.
 No test of shared rates noticed when unnamed hosts counted as one; `Directory.AFrontendsUnnamedHosts…` now does.

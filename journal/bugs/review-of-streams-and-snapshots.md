@@ -19,7 +19,7 @@ a renewal waited until the stream had passed through the reserve. Before streams
 | 30 ms | 30 ms | 510 ms | 27 s |
 
 Such renewals and confirmations now have a second reserve, with longer tags. Keeping them among the ordinary results was the alternative, but one principal could then have filled the cluster's table.
-`BesideAStream.ARenewalAndATurn…`, `WideWindow.KeepsFarRenewalsApart…`.
+`BesideAStream.ARenewalAndAnOffer…`, `WideWindow.KeepsFarRenewalsApart…`.
 
 **Promotion took the urgent requests' numbers away.** The urgent limits fell back once no ordinary request was out. Making the stream urgent met that condition, with 1,920 writes still out,
 so the next renewal waited for all but 256 of them. The limits now stay until those writes can be acknowledged. `BesideAStream.ThatWasMadeUrgent…`, `TestAStreamThatWasMadeUrgent…`.

@@ -37,3 +37,11 @@ While a frontend is cut off, a standby sends 700 kB a second of probes, and gets
 The storm's last failover was for `sequencer_unreachable`. Half a second later the trial cut the new sequencer off from large datagrams, and the leader ignored the standby's complaint, as it must for 3.2 s.
 That pause keeps two sequencers from taking turns, so it stays. P5c assumes a cluster that has been healthy for some seconds, but the trial does not wait for that, and was left as strict as it is.
 `Standstill.ASecondSequencer…` is expected to fail: its second outage lasts 2.7 s, against 0.4 s after a rest of 4 s.
+
+## A third fault
+
+**Found by:** the simulator, in seed 36876582542902118 at 9f0c80d8. **Still open.**
+
+The first pause has since become 1.2 s, but it doubles, and a session for `no_answers` starts it too. The storm had two views for that reason, at 1.0 and 1.8 s, with a timeout of 120 ms.
+By arithmetic the pause then lasts until 7.6 s or later. The trial cut the sequencer off at 2.7 s, both standbys complained from 3.6 s on, and the run gave up at 5.8 s.
+P5c assumes a healthy cluster, so no promise is broken. We left both the pause and the trial as they are. `Standstill.AThirdSequencer…` is expected to fail.

@@ -1,6 +1,6 @@
 # Three seeds of lasting faults in which a call took over 10 s
 
-**Found by:** the simulator, in 5,000 fresh seeds of [random lasting faults](random-lasting-faults.md) at 6e4b9bf. All three fail at 7e52f1d too. **Two are open.**
+**Found by:** the simulator, in 5,000 fresh seeds of [random lasting faults](random-lasting-faults.md) at 6e4b9bf. All three fail at 7e52f1d too. **Seed 940004567 is open.**
 
 Each breaks P5b's bound, and no other rule. These are the faults that each needs, and what its trace shows.
 
@@ -18,8 +18,8 @@ The story is `Standstill.AFrontendLeavesALinkThatFlapsInStepWithItsCalls`.
 
 At that commit the other two seeds passed, and so did 5,000 fresh ones from 1540000001. Two stories were written after seed 940003630, and neither made a call late, so that case was not known to be mended.
 
-**Seed 940003630 is not mended.** At 4ef3729d its faults were played with the worse sequencer in office, for twelve choices of replicas and sequencers. With writes of 2.4, 4 and 8.6 s, a failover brought in the better one.
-With writes of 6 s none came, and each of six calls in a row took 24 s. `Standstill.ASequencerWhoseOnlyMajority…` is expected to fail. No fix was tried, since it would change the failure detector.
+**Seed 940003630 was [mended later](a-slow-disk-behind-broken-links.md).** At 4ef3729d its faults were played with the worse sequencer in office, for twelve choices of replicas and sequencers. With writes of 2.4, 4 and 8.6 s, a failover brought in the better one.
+With writes of 6 s none came, and each of six calls in a row took 24 s. That is `Standstill.ASequencerWhoseOnlyMajority…`.
 
 **Test.** The tests of these seeds passed in silence whenever a change moved them, so stories have replaced them.
 `NeededDisk.AVerySlowLeaderIsReplacedInTimeThough…` forces a snapshot that takes over 10 s, and is expected to fail. `…BesideALaggardWithAShortSnapshot` and `NeededDisk.CallsEndInTimeThough…` pass.

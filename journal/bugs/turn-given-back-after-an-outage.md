@@ -14,17 +14,17 @@ Belief then counts from the first copy of that renewal. Once the wait is over, t
 
 **A second outage.** At first there was one renewal, which ended after 10 s. If another outage made it late too, the waiter gave the lease back. If that left the lease in doubt, `tidelock run` did.
 Now the renewal is also resolved while the wait lasts, and is repeated until the lease can be believed, and is not in doubt if it renews itself.
-`TurnBeforeAnOutage.…SecondOutage…`, `.IsNotHandedOverInDoubt`, and the twins in Go and Python.
+`OfferBeforeAnOutage.…SecondOutage…`, `.IsNotHandedOverInDoubt`, and the twins in Go and Python.
 
 **Still open.** There are at most eight renewals. A waiter that never hears in time, as with a TTL that is shorter than a save, must not keep a name from everybody else by renewing it.
-It now keeps the name for eight round trips, where it did for one. `TurnBeforeAnOutage.IsKeptThoughEveryRenewal…`.
+It now keeps the name for eight round trips, where it did for one. `OfferBeforeAnOutage.IsKeptThoughEveryRenewal…`.
 
 No number is right. Take two waiters whose first *n* answers each come a TTL late, the first through *n* outages, and the second through a link that will always be that slow. Both see the same, so both renew again or neither does.
 P8c needs the first to renew. The second must stop for some *n*, or nobody ever uses the name. To give the turn back and keep the first place is no way out, since the second waiter would get every turn.
 
-**Tests.** `TurnBeforeAnOutage.*`, `Waiting.APlaceThatWasWonAsAnOutageBeganIsKept`, `TestATurnThatWasWon…`, `test_a_turn_that_was_won…`.
+**Tests.** `OfferBeforeAnOutage.*`, `Waiting.APlaceThatWasWonAsAnOutageBeganIsKept`, `TestAnOfferThatWasWon…`, `test_a_turn_that_was_won…`.
 `Waiting.AWaitWhoseConfirmWentUnansweredEndsAsUnknown` now loses its answers until the wait is over, since an earlier answer wins the lease.
 
-`Waiting.AWaitWhoseTurnBecameUnknown…` shows what that test no longer does: an unknown turn is remembered while the wait goes on.
+`Waiting.AWaitWhoseOfferBecameUnknown…` shows what that test no longer does: an unknown turn is remembered while the wait goes on.
 
 **Cost.** [A waiter that hears no answers](deaf-waiter-loses-its-place.md) loses its place after 30 s.

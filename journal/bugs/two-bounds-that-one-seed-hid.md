@@ -1,6 +1,6 @@
 # Two bounds that one seed hid
 
-Both are open. Cluster version 4 changed the simulator's draws, and two stories failed at their fixed seed. Both also fail at version 3 with other seeds.
+The first is open. Cluster version 4 changed the simulator's draws, and two stories failed at their fixed seed. Both also fail at version 3 with other seeds.
 Each has a second test that tries seeds until each version misses. The flood keeps its old assertion at version 3 and that seed.
 Smaller datagrams moved the overload's seed too, so its bound must now hold at eight of the first twelve seeds.
 
@@ -28,4 +28,7 @@ seeds at version 3 and 2 of 10 at version 4.
 Urgent calls may have all of the rate, and ordinary calls always get a sixteenth besides, so that a costly one is paid off in time. That leaves under 4% for
 everything else. With a five-hundredth in its place, none of 60 seeds missed at version 3.
 
-Taking the sixteenth out of the urgent calls' share would hold back keep-alives that fit the rate. A smaller part would make a costly call wait longer. So neither was changed.
+Taking the sixteenth out of the urgent calls' share would hold back keep-alives that fit the rate. A smaller part would make a costly call wait longer.
+
+**Fix.** Ordinary calls are assured of a thirty-second. That takes nothing from keep-alives, and slows ordinary calls only while urgent ones use over fifteen sixteenths of the rate.
+Over 60 seeds at each of versions 3 and 4, the principal got 1.048 to 1.061 of its rate.

@@ -31,7 +31,7 @@ Nobody but the adopter can renew the lease. The C++ and Go clients end the old b
 
 **Fix.** For the check, an adoption gives the new secret to the adopter's own seats, and to no others.
 
-**Test.** `KeepAlives.ALateOneRevivesNoBelief…`, which failed under the old check.
+**Test.** `KeepAlives.ALateOneRevivesNoValidity…`, which failed under the old check.
 
 ## Seeds that were not fixed
 

@@ -28,11 +28,29 @@ That is at most 3 units in a TTL, which the client's keep-alives will cost anywa
 
 **Fixed later.** Such writes now have [a line of their own in each client](../what-a-client-sends-first.md#upkeep). That closed the cases of gangs, hand-offs and the table's last row, in simulated time.
 
-**Still open.** If a client has several adoptions, and a rate delays an ordinary call by two thirds of a TTL, a rival still gets in.
-With a TTL of 3 s, that took the client's own backlog at a rate of 100 (200 held), or 50 other clients' backlog at 1,000. It needs the same rank at the frontend.
+**What remained.** A rival still got in if a client had several adoptions, and a rate delayed an ordinary call by two thirds of a TTL. It also got into a sole adoption through a gateway, beside 50 clients with a backlog at a rate of 200.
+[The last section](#the-rank-at-the-frontend-and-a-registration) closes both.
 
-An independent test also found that a gateway gives polls no rank: it sends each `Adopt` as a plain write. So a rival got into Java's sole adoption of 3 s, beside 50 clients with a backlog at a rate of 200. 3615f924 does the same.
-No fix was tried. A gateway would have to know when a ticket lapses, and how many adoptions its caller has. `http_adopter_in_a_crowd.py` is expected to fail.
-
-**Tests.** `BehindABacklog.*`, of which one is expected to fail; `crowd_beside_a_holder.py`; Go's `TestAnAdoptersPollLeadsABacklog` and `TestOverARateOnlyASoleAdopters…`.
+**Tests.** `BehindABacklog.*`; `crowd_beside_a_holder.py`; Go's `TestAnAdoptersPollLeadsABacklog` and `TestOverARateOnlyASoleAdopters…`.
 The script's crowds measure real time, so `make promises` runs them. With twenty clusters at once beside the simulator's sweeps, 4 of 40 runs of its gangs and hand-offs had lapses. Those were not traced.
+
+## The rank at the frontend, and a registration
+
+Frontends have since served upkeep ahead of new work. That had mended the case of several adoptions, but its test ran against a fake frontend with no such rank, and so went on failing.
+`Fairness.OverATinyRateOneOfTwoAdopters…` runs it against the real one, and fails if that rank is switched off. In the simulator a gateway's kind of poll took at most 364 ms, at a rate of 20 beside 50 clients.
+
+Yet `http_adopter_in_a_crowd.py` still failed in 5 of 5 runs, with one poll that took 2 to 5 s.
+
+**A wrong guess.** A frontend decides at a call's arrival whether there is a backlog. So we blamed a poll that arrives just before the rate runs out. But a log at the frontend showed that the slow poll reached it late, and then waited under 100 ms.
+The gap was real all the same: `Queueing.UpkeepPassesABacklogOverARateThatArrivesWithIt` failed. A frontend now also counts the queued calls that the rate has yet to pay for.
+
+**Cause.** Each of the script's requests has a new connection, and each thread of a gateway has its own clients. The slow poll had reached a thread that had yet to register, and its `Register` waited behind the whole backlog.
+
+**Fix.** A registration is urgent once upkeep waits for it, in C++ and Go. C++ also left a `Register` ordinary if it was already out when a due renewal came. It now sends it again with the same nonce, as Go did.
+
+**Why urgent, after three such fixes were undone.** It is one unit, once for each client, and a frontend admits new connections at a fiftieth of the rate, or 10 a second.
+A frontend could treat every `Register` as upkeep instead. But a fleet that starts would then fill the line that the polls use.
+
+**What no rank can do.** Polls that alone need more than the principal's rate still lose tickets.
+
+**Tests.** `BehindABacklog.ARegistration…`, Go's `TestTheRegistrationThatAnAdoptionWaitsFor…`, and the script, which must now hold.

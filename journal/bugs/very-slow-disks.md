@@ -42,7 +42,9 @@ Writes of 10 s or more give no service. `Standstill.DisksThatAllTakeElevenSecond
 - **A stamp carries a date,** in place of a new session. A session's date is one write old when it is saved, so nothing less would do. But the date must be the median of a majority's clocks, and must reach
   the log's `resumed`, on which invitations rest. That is a second way to move tokens, and a new batch format, for calls that would take 20 to 30 s.
 
-A third was built and taken out again. **A session that is granted too late still stamps the calls that arrived within 10 s of its offer,** and the next offer waits for their answers.
+One needed disk of 6 s is enough for minutes without service [if links between replicas are broken too](a-slow-disk-behind-broken-links.md#still-open).
+
+A third design was built and taken out again. **A session that is granted too late still stamps the calls that arrived within 10 s of its offer,** and the next offer waits for their answers.
 Disks of 11 s then served, and every other `Resumption` test passed: a grant under an accepted loss can have ended only after such a call began.
 But the call's token can be far older than its grant. Behind disks of 30 s it was 60 s old, where it is otherwise 0.05 s, and a loss accepted in between would have granted higher tokens first (P6c).
 Today that holds only for calls that were stamped before the lapse. `Resumption.ACallThatBeganAfterTheLapse…` guards against this design.

@@ -20,11 +20,11 @@ std::optional<std::uint8_t> highest(const auto& reports, auto has_rank, auto ran
 }
 
 bool share_a_history(const nopaxos::ReplicaStatus& one, const nopaxos::ReplicaStatus& other) {
-  return one.standing.origin == other.standing.origin && are_kin(one.birth, other.birth);
+  return one.hard_state.origin == other.hard_state.origin && are_kin(one.birth, other.birth);
 }
 
 nopaxos::TrustCount::Disk disk_of(std::uint8_t place, const nopaxos::ReplicaStatus& replica) {
-  const nopaxos::Standing& disk = replica.standing;
+  const nopaxos::HardState& disk = replica.hard_state;
   return {place, disk.trust, disk.generation, replica.incarnation, replica.evidence};
 }
 
@@ -44,7 +44,7 @@ bool executes_promptly(const nopaxos::ReplicaStatus& replica) {
 
 bool has_much_to_execute(const nopaxos::ReplicaStatus& replica) {
   constexpr std::uint64_t kLittle = 256;  // Slots.
-  return lead(replica.standing.sync_point, replica.executed) >= kLittle;
+  return lead(replica.hard_state.sync_point, replica.executed) >= kLittle;
 }
 
 }  // namespace
@@ -64,7 +64,7 @@ nopaxos::Membership ClusterStatus::group() const {
   const auto newest = highest(
       replicas, [](auto&) { return true; },
       [](auto& status) {
-        return std::tuple(status.standing.origin, status.standing.last_normal,
+        return std::tuple(status.hard_state.origin, status.hard_state.last_normal,
                           status.group.version);
       });
   const std::optional<std::uint8_t> witness = leader() ? leader() : newest;
@@ -127,7 +127,7 @@ std::optional<std::uint8_t> ClusterStatus::leader() const {
   return highest(
       replicas,
       [](auto& status) { return status.phase == nopaxos::ReplicaStatus::Phase::kLeading; },
-      [](auto& status) { return status.standing.last_normal; });
+      [](auto& status) { return status.hard_state.last_normal; });
 }
 
 std::optional<std::uint8_t> ClusterStatus::active_sequencer() const {
@@ -140,7 +140,7 @@ bool ClusterStatus::in_view(std::uint8_t replica) const {
   const auto leading = leader();
   const auto& report = replicas.at(replica);
   return leading && report && report->status.voting &&
-         report->status.standing.last_normal == replicas[*leading]->status.standing.last_normal;
+         report->status.hard_state.last_normal == replicas[*leading]->status.hard_state.last_normal;
 }
 
 bool ClusterStatus::majority_in_view() const {
@@ -154,13 +154,13 @@ bool ClusterStatus::votes(std::uint8_t replica) const {
 }
 
 nopaxos::Slot ClusterStatus::history() const {
-  if (const auto leading = leader()) return replicas[*leading]->status.standing.origin;
+  if (const auto leading = leader()) return replicas[*leading]->status.hard_state.origin;
   const auto latest = highest(
       replicas, [](auto&) { return true; },
       [](auto& status) {
-        return std::tuple(status.standing.last_normal != nopaxos::View{}, status.session.resumed);
+        return std::tuple(status.hard_state.last_normal != nopaxos::View{}, status.session.resumed);
       });
-  return latest ? replicas[*latest]->status.standing.origin : nopaxos::Slot{};
+  return latest ? replicas[*latest]->status.hard_state.origin : nopaxos::Slot{};
 }
 
 nopaxos::Digest ClusterStatus::birth() const {
@@ -168,7 +168,7 @@ nopaxos::Digest ClusterStatus::birth() const {
   const auto commonest = highest(
       replicas,
       [&](auto& status) {
-        return status.standing.origin == history() && status.birth != nopaxos::Digest{};
+        return status.hard_state.origin == history() && status.birth != nopaxos::Digest{};
       },
       [&](auto& status) {
         const auto is_alike = [&](auto& it) { return it && it->status.birth == status.birth; };
@@ -179,11 +179,11 @@ nopaxos::Digest ClusterStatus::birth() const {
 
 bool ClusterStatus::foreign(std::uint8_t replica) const {
   const nopaxos::ReplicaStatus& status = replicas.at(replica)->status;
-  return status.standing.origin != history() || !are_kin(status.birth, birth());
+  return status.hard_state.origin != history() || !are_kin(status.birth, birth());
 }
 
 bool ClusterStatus::replaced(std::uint8_t replica) const {
-  const nopaxos::Standing& own = replicas.at(replica)->status.standing;
+  const nopaxos::HardState& own = replicas.at(replica)->status.hard_state;
   return own.trust != nopaxos::Trust::kLost &&
          replaces(generations_for(replica), replica, own.generation);
 }
@@ -191,13 +191,13 @@ bool ClusterStatus::replaced(std::uint8_t replica) const {
 nopaxos::Generations ClusterStatus::generations_for(std::uint8_t replica) const {
   const auto newest = highest(
       replicas, [&](auto& status) { return share_a_history(status, replicas[replica]->status); },
-      [](auto& status) { return status.standing.last_normal; });
-  return replicas[*newest]->status.standing.generations;
+      [](auto& status) { return status.hard_state.last_normal; });
+  return replicas[*newest]->status.hard_state.generations;
 }
 
 nopaxos::Trust ClusterStatus::trust(std::uint8_t replica) const {
   if (replaced(replica) || foreign(replica)) return nopaxos::Trust::kLost;
-  const nopaxos::Standing& disk = replicas[replica]->status.standing;
+  const nopaxos::HardState& disk = replicas[replica]->status.hard_state;
   return trust_of_copy(generations_for(replica), replica, disk.generation, disk.trust);
 }
 
@@ -210,7 +210,7 @@ std::string_view ClusterStatus::trust_word(std::uint8_t replica) const {
 
 bool ClusterStatus::parked(std::uint8_t replica) const {
   const nopaxos::ReplicaStatus& own = replicas.at(replica)->status;
-  return own.evidence.still_parked(generations_for(replica)[replica], own.standing.generation,
+  return own.evidence.still_parked(generations_for(replica)[replica], own.hard_state.generation,
                                    own.incarnation);
 }
 
@@ -221,7 +221,7 @@ bool ClusterStatus::has_quorum(const nopaxos::ReplicaStatus& member,
   nopaxos::TrustCount tally;
   for (std::size_t index = 0; index < replicas.size(); ++index) {
     if (!replicas[index] || replicas[index]->status.halted || !group().voters[index]) continue;
-    const nopaxos::Standing& disk = replicas[index]->status.standing;
+    const nopaxos::HardState& disk = replicas[index]->status.hard_state;
     if (replicas[index]->status.away || !share_a_history(replicas[index]->status, member)) continue;
     const bool at_home = generations_for(index)[index].was_given_at(replicas[index]->status.home);
     replaced(index) ? tally.add_replaced(disk.trust, disk.last_normal, at_home)
@@ -240,7 +240,9 @@ std::vector<std::uint8_t> ClusterStatus::markers_against(
     const nopaxos::ReplicaStatus& member) const {
   const auto holder = highest(
       replicas, [&](auto& it) { return it.birth == member.birth && share_a_history(it, member); },
-      [](auto& it) { return nopaxos::rank_of_log(it.standing.last_normal, it.last_noop, it.end); });
+      [](auto& it) {
+        return nopaxos::rank_of_log(it.hard_state.last_normal, it.last_noop, it.end);
+      });
   const nopaxos::ReplicaStatus& best = holder ? replicas[*holder]->status : member;
   std::vector<std::uint8_t> against;
   for (std::size_t index = 0; index < replicas.size(); ++index) {
@@ -256,8 +258,8 @@ bool ClusterStatus::has_quorum(const nopaxos::TrustedDisks& trusted) const {
       replicas, [&](const auto& report) { return report && has_quorum(report->status, trusted); });
 }
 
-// A sequencer hears only of saved sessions, and some disk in any true quorum has each of those.
-bool ClusterStatus::quorum_lacks_a_saved_session(const nopaxos::TrustedDisks& trusted) const {
+// A sequencer hears only of committed sessions, and some disk in any true quorum has each of those.
+bool ClusterStatus::quorum_lacks_a_committed_session(const nopaxos::TrustedDisks& trusted) const {
   const auto latest = highest(
       replicas, [&](auto& status) { return has_quorum(status, trusted); },
       [](auto& status) { return status.session.number; });
@@ -288,18 +290,18 @@ nopaxos::TrustedDisks ClusterStatus::unproven_disks() const {
   nopaxos::TrustedDisks disks{};
   for (const std::uint8_t index : unproven()) {
     const nopaxos::ReplicaStatus& status = replicas[index]->status;
-    disks[index] = {status.incarnation, status.standing.generation};
+    disks[index] = {status.incarnation, status.hard_state.generation};
   }
   return disks;
 }
 
 bool ClusterStatus::awaits_trust() const {
   const nopaxos::TrustedDisks disks = unproven_disks();
-  return !has_quorum() && has_quorum(disks) && !quorum_lacks_a_saved_session(disks);
+  return !has_quorum() && has_quorum(disks) && !quorum_lacks_a_committed_session(disks);
 }
 
 bool ClusterStatus::has_whole_quorum() const {
-  return has_quorum() && !quorum_lacks_a_saved_session();
+  return has_quorum() && !quorum_lacks_a_committed_session();
 }
 
 bool ClusterStatus::can_go_on() const {
@@ -314,7 +316,7 @@ bool ClusterStatus::can_go_on() const {
 bool ClusterStatus::awaits_replay() const {
   const auto best = highest(
       replicas, [&](auto& status) { return has_quorum(status); },
-      [](auto& status) { return status.standing.sync_point; });
+      [](auto& status) { return status.hard_state.sync_point; });
   if (!best || !has_whole_quorum()) return false;
   const nopaxos::ReplicaStatus& status = replicas[*best]->status;
   return !status.halted && (status.rebuilding || has_much_to_execute(status));

@@ -76,8 +76,9 @@ struct ClusterStatus {
   // Whether they could, with an empty disk for each replica that is silent, replaced or foreign.
   [[nodiscard]] bool empty_disks_would_make_a_quorum(bool if_trusted) const;
   // Whether they have a quorum, but a sequencer remembers a later session than it does. The disks
-  // have then forgotten saved writes, and only that sequencer's memory keeps them from serving.
-  [[nodiscard]] bool quorum_lacks_a_saved_session(const nopaxos::TrustedDisks& trusted = {}) const;
+  // have then forgotten committed writes, and only that sequencer's memory keeps them from serving.
+  [[nodiscard]] bool quorum_lacks_a_committed_session(
+      const nopaxos::TrustedDisks& trusted = {}) const;
   // The replicas that count as unproven, and their disks as `trust-disks` names them.
   [[nodiscard]] std::vector<std::uint8_t> unproven() const;
   [[nodiscard]] nopaxos::TrustedDisks unproven_disks() const;
@@ -86,8 +87,8 @@ struct ClusterStatus {
   // The replicas whose markers show writes that the best log of `member`'s history lacks.
   [[nodiscard]] std::vector<std::uint8_t> markers_against(
       const nopaxos::ReplicaStatus& member) const;
-  // They have a quorum that lacks no saved session. It may still never elect a leader: if more than
-  // two disks have forgotten, its members can have different saved logs.
+  // They have a quorum that lacks no committed session. It may still never elect a leader: if more
+  // than two disks have forgotten, its members can have different committed logs.
   [[nodiscard]] bool has_whole_quorum() const;
   // Such a quorum is in a view, however late its votes;
   // or they have any quorum, and a sequencer gets requests answered.

@@ -51,7 +51,7 @@ void Operator::watch_socket() {
   poller_.watch(port_.socket().fd());
 }
 
-ClusterStatus Operator::survey(Duration patience) {
+ClusterStatus Operator::survey(Duration timeout) {
   ClusterStatus status;
   status.replicas.resize(config_.replicas.size());
   status.sequencers.resize(config_.sequencers.size());
@@ -64,7 +64,7 @@ ClusterStatus Operator::survey(Duration patience) {
   ++number_;
 
   std::vector<nopaxos::Node> awaited = nodes_of(config_);
-  const Instant usual_end = net::now() + patience;
+  const Instant usual_end = net::now() + timeout;
   const Instant far_end = std::max(usual_end, net::now() + kFarthest);
   const auto is_far = [&](nopaxos::Node node) { return distances_[node].far; };
   for (Instant ask_at = net::now(); !awaited.empty();) {
@@ -107,15 +107,15 @@ void Operator::collect_reports(ClusterStatus& status, Instant usual_end) {
   });
 }
 
-Duration Operator::survey_patience() const {
-  return std::clamp<Duration>(config_.protocol.failure_timeout, kMinSurveyPatience,
-                              kMaxSurveyPatience);
+Duration Operator::survey_timeout() const {
+  return std::clamp<Duration>(config_.protocol.failure_timeout, kMinSurveyTimeout,
+                              kMaxSurveyTimeout);
 }
 
-ClusterStatus Operator::await(const Wanted& wanted, Duration patience) {
-  const Instant give_up_at = net::now() + patience;
+ClusterStatus Operator::await(const Wanted& wanted, Duration timeout) {
+  const Instant give_up_at = net::now() + timeout;
   while (true) {
-    ClusterStatus status = survey(survey_patience());
+    ClusterStatus status = survey(survey_timeout());
     if (wanted(status) || net::now() >= give_up_at) return status;
     std::this_thread::sleep_for(kAskAgainAfter / 4);
   }
@@ -128,20 +128,19 @@ ClusterStatus Operator::await_service(const Wanted& wanted) {
   return first.silent() || wanted(first) ? first : await(wanted, kForAnElection);
 }
 
-// Servers tell each other at once, so the first few answers are as good as all.
-std::optional<nopaxos::MemberList> Operator::ask_for_members(Duration for_names) {
-  std::optional<nopaxos::MemberNews> latest;
+std::vector<Report> Operator::ask_nearest(const ReadMembers& question, Duration for_names) {
+  std::vector<Report> answers;
   const Instant names_by = net::now() + for_names;
   std::vector<nopaxos::Node> nodes = nodes_of(config_);
   std::erase_if(nodes, [](nopaxos::Node node) { return node.role == nopaxos::Role::kProxy; });
   std::size_t accounted_for = 0;
-  Instant end = net::now() + survey_patience();
+  Instant end = net::now() + survey_timeout();
   for (Instant ask_at = net::now(); accounted_for < nodes.size() && net::now() < end;) {
     if (net::now() >= ask_at) {
       if (port_.renew_socket_if_unfit()) watch_socket();
-      for (const nopaxos::Node node : nodes) port_.send(node, {number_, ReadMembers{}});
-      if (!latest && net::now() < names_by && port_.addresses().awaits_lookup()) {
-        end = net::now() + survey_patience();
+      for (const nopaxos::Node node : nodes) port_.send(node, {number_, question});
+      if (answers.empty() && net::now() < names_by && port_.addresses().awaits_lookup()) {
+        end = net::now() + survey_timeout();
       }
       ask_at = net::now() + 2 * kAskAgainAfter;
       accounted_for = 0;
@@ -151,14 +150,36 @@ std::optional<nopaxos::MemberList> Operator::ask_for_members(Duration for_names)
     port_.drain([&](std::uint8_t /*index*/, const Numbered<Report>& report) {
       ++accounted_for;
       end = std::min(end, net::now() + kAskAgainAfter);
-      if (!latest) latest.emplace();
-      const auto* members = std::get_if<MembersReport>(&report.body);
-      if (members != nullptr && members->news.rank().supersedes(latest->rank())) {
-        latest = members->news;
-      }
+      answers.push_back(report.body);
     });
   }
-  return latest ? std::optional(latest->members) : std::nullopt;
+  return answers;
+}
+
+// Servers tell each other at once, so the first few answers are as good as all.
+std::optional<nopaxos::MemberList> Operator::ask_for_members(Duration for_names) {
+  const std::vector<Report> answers = ask_nearest({}, for_names);
+  if (answers.empty()) return std::nullopt;
+  nopaxos::MemberNews latest;
+  for (const Report& answer : answers) {
+    const auto* report = std::get_if<MembersReport>(&answer);
+    if (report != nullptr && report->news.rank().supersedes(latest.rank())) latest = report->news;
+  }
+  return latest.members;
+}
+
+std::vector<ReplicaAddresses> Operator::locate_replicas() {
+  std::vector<ReplicaAddresses> found;
+  for (const Report& answer : ask_nearest({.locate_replicas = true}, {})) {
+    const auto* report = std::get_if<MembersReport>(&answer);
+    if (report == nullptr || !report->replica_addresses) continue;
+    const ReplicaAddresses& theirs = *report->replica_addresses;
+    if (theirs.members == config_.members_version &&
+        theirs.by_index.size() == config_.replicas.size()) {
+      found.push_back(theirs);
+    }
+  }
+  return found;
 }
 
 std::optional<net::HostPort> Operator::locate_proxy(std::uint8_t index) {
@@ -185,9 +206,9 @@ std::optional<net::HostPort> Operator::locate_proxy(std::uint8_t index) {
 std::optional<Report> Operator::ask(std::uint8_t replica, const Order& order) {
   port_.send(nopaxos::replica_node(replica), {++number_, order});
   std::optional<Report> answer;
-  const Duration patience =
-      distances_[nopaxos::replica_node(replica)].far ? kFarthest : survey_patience();
-  for (const Instant end = net::now() + patience; !answer && net::now() < end;) {
+  const Duration timeout =
+      distances_[nopaxos::replica_node(replica)].far ? kFarthest : survey_timeout();
+  for (const Instant end = net::now() + timeout; !answer && net::now() < end;) {
     poller_.wait_until(end);
     while (port_.socket().take_unreachable()) continue;
     port_.drain([&](std::uint8_t /*index*/, const Numbered<Report>& report) {
@@ -204,7 +225,7 @@ std::optional<ConfigReport> Operator::ask_about_config(std::uint8_t replica, con
 }
 
 ClusterStatus Operator::insist(nopaxos::Node to, const Order& order, const Wanted& wanted,
-                               Duration patience) {
+                               Duration timeout) {
   port_.send(to, {number_, order});
   return await(
       [&](const ClusterStatus& status) {
@@ -212,7 +233,7 @@ ClusterStatus Operator::insist(nopaxos::Node to, const Order& order, const Wante
         port_.send(to, {number_, order});
         return false;
       },
-      patience);
+      timeout);
 }
 
 }  // namespace tidelock::server

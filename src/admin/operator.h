@@ -23,13 +23,13 @@ class Operator {
   // From now on, each survey tells the servers that this idle spare runs, and which keys it has.
   void speak_for_spare(std::optional<std::uint8_t> index) { spare_ = index; }
 
-  // Returns when every server has answered or proved to be down, or after `patience`. It waits up
-  // to 2 s for a server whose answer to an earlier survey came too late.
-  ClusterStatus survey(Duration patience);
+  // Returns when every server has answered or proved to be down, or after `timeout`. It waits up to
+  // 2 s for a server whose answer to an earlier survey came too late.
+  ClusterStatus survey(Duration timeout);
   // For one of a series of surveys.
-  [[nodiscard]] Duration survey_patience() const;
-  // Surveys until `wanted` accepts the status or `patience` is over, and returns the last one.
-  ClusterStatus await(const Wanted& wanted, Duration patience);
+  [[nodiscard]] Duration survey_timeout() const;
+  // Surveys until `wanted` accepts the status or `timeout` is over, and returns the last one.
+  ClusterStatus await(const Wanted& wanted, Duration timeout);
   // For a command that needs a serving cluster: as await(), with time for an election or a failover
   // to end. It does not wait for a cluster in which no server answers.
   ClusterStatus await_service(const Wanted& wanted = &ClusterStatus::serving);
@@ -37,10 +37,12 @@ class Operator {
   void order(nopaxos::Node to, const Order& order) { port_.send(to, {number_, order}); }
   // As await(), repeating an order meanwhile.
   ClusterStatus insist(nopaxos::Node to, const Order& order, const Wanted& wanted,
-                       Duration patience);
-  // The latest saved list that the nearest servers know. It is empty if the members have never
+                       Duration timeout);
+  // The latest committed list that the nearest servers know. It is empty if the members have never
   // changed. Nothing if no server answers, though it waits up to `for_names` for DNS.
   std::optional<nopaxos::MemberList> ask_for_members(Duration for_names = {});
+  // What each of the nearest servers sends to, if it has our members.
+  std::vector<ReplicaAddresses> locate_replicas();
   // Where some sequencer hears that proxy.
   std::optional<net::HostPort> locate_proxy(std::uint8_t index);
   // Sends it once, just after a survey or another answer. Nothing if no answer comes in time.
@@ -52,16 +54,18 @@ class Operator {
 
  private:
   static constexpr Duration kAskAgainAfter = 20ms;
-  static constexpr Duration kMinSurveyPatience = 200ms;
-  static constexpr Duration kMaxSurveyPatience = 500ms;
+  static constexpr Duration kMinSurveyTimeout = 200ms;
+  static constexpr Duration kMaxSurveyTimeout = 500ms;
   static constexpr Duration kFarthest = 2s;
 
   struct Distance {
     OrderNumber answered;  // The latest survey.
-    bool far = false;      // That answer took longer than the survey's patience.
+    bool far = false;      // That answer took longer than the survey's timeout.
   };
 
   void watch_socket();
+  // The first few answers of the replicas and the sequencers.
+  std::vector<Report> ask_nearest(const ReadMembers& question, Duration for_names);
   void collect_reports(ClusterStatus& status, Instant usual_end);
 
   const config::Config& config_;

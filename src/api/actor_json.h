@@ -1,6 +1,6 @@
 #pragma once
 
-#include "leases/actor.h"
+#include "leases/operations/actor.h"
 #include "tidelock/types.h"
 
 namespace tidelock::api {

@@ -113,17 +113,18 @@ Result<CordonState> Administrator::set_cordon(const std::string& name,
   return plain_write<leases::CordonState>(*engine_, change, if_held).wait();
 }
 
-Result<std::uint32_t> Administrator::clear_line(const std::string& name) {
-  const leases::Operation clear = leases::ClearLine{name};
-  return clear_in_steps([&] { return plain_call<leases::LineCleared>(*engine_, clear).wait(); });
+Result<std::uint32_t> Administrator::clear_wait_queue(const std::string& name) {
+  const leases::Operation clear = leases::ClearWaitQueue{name};
+  return clear_in_steps(
+      [&] { return plain_call<leases::WaitQueueCleared>(*engine_, clear).wait(); });
 }
 
-// Live waiters join again at once, so the line need never be empty.
+// Live waiters join again at once, so the wait queue need never be empty.
 Result<std::uint32_t> clear_in_steps(
-    const std::function<Result<leases::LineCleared>()>& take_step) {
+    const std::function<Result<leases::WaitQueueCleared>()>& take_step) {
   std::uint32_t removed = 0;
   for (std::uint32_t left = leases::kUnlimited; left > 0;) {
-    Result<leases::LineCleared> step = take_step();
+    Result<leases::WaitQueueCleared> step = take_step();
     if (!step && removed > 0) {
       return Failure{Failure::Code::kUnknown,
                      fmt::format("only {} places were cleared; run this again", removed)};

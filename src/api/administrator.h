@@ -7,13 +7,13 @@
 #include <vector>
 
 #include "api/engine.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "seal/keys.h"
 
 namespace tidelock::api {
 
 // Makes an operator's calls. They block. Only the cluster key may manage principals, but a key with
-// the admin right may also revoke, cordon and clear lines.
+// the admin right may also revoke, cordon and clear wait queues.
 class Administrator {
  public:
   Administrator(const config::Config& config, const seal::PrincipalKey& key, Millis timeout);
@@ -37,8 +37,8 @@ class Administrator {
   // With no reason, it lifts the cordon.
   Result<CordonState> set_cordon(const std::string& name, const std::optional<std::string>& reason,
                                  const std::optional<Condition>& if_held);
-  // Ends as many places in the line as it had at first, and returns how many that was.
-  Result<std::uint32_t> clear_line(const std::string& name);
+  // Ends as many waiters in the wait queue as it had at first, and returns how many that was.
+  Result<std::uint32_t> clear_wait_queue(const std::string& name);
 
   [[nodiscard]] Space space(std::string name) { return {engine_, std::move(name)}; }
   // Adds, sets or removes one. These two are in records.cc.
@@ -49,7 +49,8 @@ class Administrator {
   std::shared_ptr<Engine> engine_;
 };
 
-// One write clears only part of a long line. A failure after the first is kUnknown.
-Result<std::uint32_t> clear_in_steps(const std::function<Result<leases::LineCleared>()>& take_step);
+// One write clears only part of a long wait queue. A failure after the first is kUnknown.
+Result<std::uint32_t> clear_in_steps(
+    const std::function<Result<leases::WaitQueueCleared>()>& take_step);
 
 }  // namespace tidelock::api

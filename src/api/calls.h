@@ -2,8 +2,8 @@
 #pragma once
 
 #include "api/translate.h"
-#include "leases/relay.h"
-#include "leases/validation.h"
+#include "leases/admission/validation.h"
+#include "leases/operations/relay.h"
 
 namespace tidelock::api {
 

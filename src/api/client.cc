@@ -255,7 +255,7 @@ Pending<Clock::time_point> Client::renew(Handle lease, Millis ttl) {
   Engine& engine = *engine_;
   const Operation renew = leases::Renew{api::to_wire(lease), ttl};
   const auto safe_until = [](const leases::Renewed& renewed, const client::Reply& reply) {
-    return api::to_public(client::believe_until(reply.first_sent, renewed.ttl));
+    return api::to_public(client::validity_end(reply.first_sent, renewed.ttl));
   };
   return api::begin_if_valid<Clock::time_point>(
       engine, renew, [&engine, lease, renew, safe_until](const auto& meeting, Instant now) {

@@ -75,11 +75,11 @@ void ClientSocket::seek_working_port(const net::Address& to, const seal::ClientC
 
 void ClientSocket::seek_working_port(const net::Address& to, absl::FunctionRef<Bytes()> make_probe,
                                      Instant now) {
-  if (probe_at_ == kNever) probe_at_ = now + patience_;
+  if (probe_at_ == kNever) probe_at_ = now + timeout_;
   try {
     if (spare_ && ::recv(spare_->fd(), nullptr, 0, MSG_DONTWAIT) >= 0) {
-      patience_ += kProbeInterval;
-      probe_at_ = now + patience_;
+      timeout_ += kProbeInterval;
+      probe_at_ = now + timeout_;
       move_to(std::move(*spare_));
     } else if (now >= probe_at_) {
       probe_at_ = now + kProbeInterval;
@@ -107,7 +107,7 @@ void ClientSocket::on_datagram(bool has_messages, Instant now) {
   if (has_messages) heard_at_ = now;
   spare_.reset();
   probe_at_ = kNever;
-  if (has_messages) patience_ = kProbeInterval;
+  if (has_messages) timeout_ = kProbeInterval;
 }
 
 client::KnownFrontends ClientSocket::frontends() const {

@@ -76,8 +76,8 @@ class ClientSocket {
 
   std::optional<net::UdpSocket> spare_;
   bool probes_other_family_ = false;
-  Instant probe_at_ = kNever;           // kNever while no datagram awaits an answer.
-  Duration patience_ = kProbeInterval;  // It grows with each move, since each costs a handshake.
+  Instant probe_at_ = kNever;          // kNever while no datagram awaits an answer.
+  Duration timeout_ = kProbeInterval;  // It grows with each move, since each costs a handshake.
 };
 
 }  // namespace tidelock::api

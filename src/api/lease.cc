@@ -11,8 +11,8 @@ constexpr Clock::time_point kLongAgo{Clock::duration::min() / 2};
 
 enum class Way : std::uint8_t { kRelease, kTransfer, kHandOff, kDetach };
 
-// Ends the belief. Returns why the call must send nothing, or null if it may go ahead: it must undo
-// no earlier one, since an heir may be believing, or about to adopt or redeem the lease.
+// Ends the local validity. Returns why the call must send nothing, or null if it may go ahead: it
+// must undo no earlier one, since an heir may be believing, or about to adopt or redeem the lease.
 const char* give_up(detail::LeaseState& state, Way way) {
   if (state.engine->inherited()) return nullptr;
   return state.engine->inspect([&](Instant now) -> const char* {
@@ -68,7 +68,7 @@ Lease::~Lease() = default;
 
 Token Lease::token() const { return state_->handle.token.value; }
 
-const std::string& Lease::name() const { return state_->holding->belief().name; }
+const std::string& Lease::name() const { return state_->holding->validity().name; }
 
 Handle Lease::handle() const {
   return state_->engine->inherited() ? Handle{} : api::to_saved(state_->handle);
@@ -77,7 +77,7 @@ Handle Lease::handle() const {
 Clock::time_point Lease::safe_until() const {
   if (state_->engine->inherited()) return kLongAgo;  // The parent may release it at any moment.
   return state_->engine->inspect(
-      [this](Instant) { return api::to_public(state_->holding->belief().until); });
+      [this](Instant) { return api::to_public(state_->holding->validity().until); });
 }
 
 Standing Lease::standing() const {
@@ -97,7 +97,7 @@ Pending<Clock::time_point> Lease::renew(Millis ttl) {
                                                                            Instant now) {
     const auto safe_until = [weak](const leases::Renewed&, const client::Reply& reply) {
       const std::shared_ptr holding = weak.lock();
-      return api::to_public(holding ? holding->belief().until : reply.first_sent);
+      return api::to_public(holding ? holding->validity().until : reply.first_sent);
     };
     weak.lock()->renew(now, api::expect<leases::Renewed>(engine, meeting, safe_until), ttl);
   };
@@ -120,11 +120,11 @@ Result<Fenced> Lease::fence() {
     }
     if (!state.fence) {
       state.fence = std::make_shared<api::Fence>();
-      state.holding->follow_belief(std::bind_front(&api::Fence::move_to, state.fence));
+      state.holding->follow_validity(std::bind_front(&api::Fence::move_to, state.fence));
     }
-    return state.fence->raise(state.holding->belief().until);
+    return state.fence->raise(state.holding->validity().until);
   });
-  state_->engine->post([holding = state_->holding](Instant now) { holding->repeat_belief(now); });
+  state_->engine->post([holding = state_->holding](Instant now) { holding->repeat_validity(now); });
   return fenced;
 }
 

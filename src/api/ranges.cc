@@ -1,7 +1,7 @@
 #include "api/ranges.h"
 
 #include "api/translate.h"
-#include "leases/events.h"
+#include "leases/operations/events.h"
 
 namespace tidelock::api {
 namespace {

@@ -8,8 +8,8 @@
 #include "api/administrator.h"
 #include "api/calls.h"
 #include "base/overloaded.h"
-#include "leases/failures.h"
-#include "leases/record_validation.h"
+#include "leases/admission/record_validation.h"
+#include "leases/operations/failures.h"
 #include "net/entropy.h"
 
 namespace tidelock {

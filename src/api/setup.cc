@@ -7,7 +7,7 @@
 #include <cstdlib>
 
 #include "base/error.h"
-#include "leases/validation.h"
+#include "leases/admission/validation.h"
 #include "seal/key_watch.h"
 
 namespace tidelock::api {

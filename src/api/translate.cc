@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "leases/events.h"
+#include "leases/operations/events.h"
 
 namespace tidelock::api {
 namespace {
@@ -85,8 +85,8 @@ NameInfo to_public(const leases::Lease& lease, std::span<const leases::Actor> ac
 
 NameInfo to_public(const leases::Inspected& inspected) {
   NameInfo info = to_public(inspected.lease, inspected.holders);
-  for (const auto& [place, by] : inspected.waiters)
-    info.waiters.push_back({place.value, to_public(by)});
+  for (const auto& [waiter, by] : inspected.waiters)
+    info.waiters.push_back({waiter.value, to_public(by)});
   return info;
 }
 

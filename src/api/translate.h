@@ -5,7 +5,7 @@
 
 #include "api/engine.h"
 #include "client/gang_call.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::api {
 
@@ -52,7 +52,9 @@ void set_actor(Holder& holder, const leases::Actor& actor);
 [[nodiscard]] inline leases::HistoryGone to_public(leases::HistoryGone same) { return same; }
 [[nodiscard]] inline leases::Spaces to_public(const leases::Spaces& same) { return same; }
 [[nodiscard]] inline leases::Piece to_public(const leases::Piece& same) { return same; }
-[[nodiscard]] inline leases::LineCleared to_public(leases::LineCleared same) { return same; }
+[[nodiscard]] inline leases::WaitQueueCleared to_public(leases::WaitQueueCleared same) {
+  return same;
+}
 [[nodiscard]] inline Millis to_public(leases::WaitLeft left) { return left.remaining; }
 
 // For a request that did not get the result that it hoped for.

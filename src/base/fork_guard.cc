@@ -11,7 +11,7 @@ namespace tidelock {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-constexpr std::chrono::milliseconds kLookupPatience{250};
+constexpr std::chrono::milliseconds kLookupTimeout{250};
 
 // Not a shared_mutex, which the child could not unlock.
 constinit std::mutex entrance;
@@ -46,7 +46,7 @@ ForkGuard::~ForkGuard() { --guards; }
 
 LookupGuard::LookupGuard() {
   const std::lock_guard lock(entrance);
-  patient_until = Clock::now() + kLookupPatience;
+  patient_until = Clock::now() + kLookupTimeout;
   ++lookups;
 }
 

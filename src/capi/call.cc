@@ -124,8 +124,8 @@ void tidelock_call::keep(capi::Warning warning) {
 // grant that the loop has yet to collect, so after a TTL the next renewal is the last.
 void tidelock_call::limit_renewals_until_collected(detail::LeaseState& lease) {
   engine_->inspect([&](Instant granted_at) {
-    lease.holding->follow_belief([&holding = *lease.holding, awaits_loop = awaits_loop_,
-                                  due = granted_at + lease.ttl](Instant) {
+    lease.holding->follow_validity([&holding = *lease.holding, awaits_loop = awaits_loop_,
+                                    due = granted_at + lease.ttl](Instant) {
       if (!*awaits_loop) return;
       if (const Instant now = net::now_counting_suspend(); now >= due) holding.stop_renewing(now);
     });

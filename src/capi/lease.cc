@@ -141,8 +141,8 @@ void tidelock_lease_publish(tidelock_lease* lease, int64_t* word) {
       if (*published == nullptr) return;
       std::atomic_ref(**published).store(api::to_public(until).time_since_epoch().count());
     };
-    store(state.holding->belief().until);
-    if (is_first) state.holding->follow_belief(store);
+    store(state.holding->validity().until);
+    if (is_first) state.holding->follow_validity(store);
   });
 }
 

@@ -34,7 +34,7 @@ struct Options {
   bool json = false;
 
   [[nodiscard]] config::Config load_config() const { return config::load(config_file); }
-  // With the members that the running servers know. It needs the cluster key.
+  // With the members and the addresses that the running servers know. It needs the cluster key.
   [[nodiscard]] config::Config load_cluster() const;
 };
 

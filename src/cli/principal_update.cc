@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "leases/principal_version.h"
+#include "leases/operations/principal_version.h"
 
 namespace tidelock::cli {
 

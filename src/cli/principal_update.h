@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "api/administrator.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::cli {
 

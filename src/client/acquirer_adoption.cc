@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "client/acquirer.h"
-#include "leases/relay.h"
+#include "leases/operations/relay.h"
 
 namespace tidelock::client {
 namespace {

@@ -26,7 +26,7 @@ void Acquirer::Attempt::note_loss(const Reply& reply) {
   spent.clear();
   if (!has_resumed) return;
   effect = Effect::kNone;
-  lost_turn = {.reply = reply};
+  lost_offer = {.reply = reply};
 }
 
 // Returns true if it has dealt with the reply.

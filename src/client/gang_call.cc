@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "leases/failures.h"
-#include "leases/relay.h"
+#include "leases/operations/failures.h"
+#include "leases/operations/relay.h"
 
 namespace tidelock::client {
 namespace {
@@ -22,7 +22,7 @@ Reply out_of_time(Instant now) { return {.outcome = Outcome::kNotExecuted, .ende
 
 }  // namespace
 
-void GangCall::Places::on_confirm_due(Due /*due*/, Instant now) {
+void GangCall::GangWaiter::on_confirm_due(Due /*due*/, Instant now) {
   ask();
   call_.pause_before(&GangCall::confirm, now);
 }
@@ -56,7 +56,7 @@ ReplyHandler GangCall::never_at_once(ReplyHandler on_reply) {
 void GangCall::pause_before(void (GangCall::*step)(Instant), Instant when) {
   port_.at(when, [this, self = shared_from_this(), step, pause = ++pauses_](Instant now) {
     if (pause != pauses_) return;
-    if (places_) places_->ask();
+    if (waiter_) waiter_->ask();
     if (now >= until_) overtime_ends_ = std::min(overtime_ends_, now + overtime_);
     if (now < overtime_ends_ && !port_.is_unwanted()) return (this->*step)(now);
     verdict_ ? report(now) : give_up(out_of_time(now));
@@ -93,13 +93,15 @@ void GangCall::begin(Instant now) {
 
 void GangCall::send(Step step, Instant now) {
   const bool confirms = std::holds_alternative<GangStep::Confirm>(step);
-  const bool is_checked =
-      !is_granted_ && (confirms || std::holds_alternative<GangStep::Begin>(step));
+  const bool begins = std::holds_alternative<GangStep::Begin>(step);
+  const bool is_checked = !is_granted_ && (confirms || (begins && !verdict_));
   ++out_;
   port_.write(on_condition(is_checked ? request_.condition : std::nullopt,
                            GangStep{request_.lease, request_.plan.digest, std::move(step)}),
-              now,
-              never_at_once([this, confirms](const Reply& reply) { on_state(reply, confirms); }));
+              now, never_at_once([this, begins, confirms](const Reply& reply) {
+                if (begins && reply.outcome != Outcome::kNotExecuted) begun_as_ = reply.client;
+                on_state(reply, confirms);
+              }));
 }
 
 void GangCall::add_parts(Instant now) {
@@ -121,6 +123,9 @@ void GangCall::on_state(const Reply& reply, bool confirms) {
     overtime_ends_ = kNever;
   }
   if (verdict_) {
+    if (std::exchange(owes_cancel_, false) && stage <= GangStage::kWaiting) {
+      return send(GangStep::Cancel{}, now);
+    }
     if (stage != GangStage::kEnding || !port_.on_failure) return report(now);
     return pause_before(&GangCall::confirm, now + state->pause);
   }
@@ -134,20 +139,20 @@ void GangCall::on_state(const Reply& reply, bool confirms) {
 void GangCall::retry_or_give_up(void (GangCall::*step)(Instant), Instant now) {
   Reply failure = *std::exchange(failure_, std::nullopt);
   failure.ended = now;
-  const bool is_final = !key_patience_.bears(failure, until_) &&
-                        failure.outcome == Outcome::kDone && failure.as<leases::Busy>() == nullptr;
+  const bool is_final = !key_retry_.bears(failure, until_) && failure.outcome == Outcome::kDone &&
+                        failure.as<leases::Busy>() == nullptr;
   if (is_final || failure.abandoned || !may_wait(now)) return give_up(std::move(failure));
   pause_before(step, now + kGangRetryPause);
 }
 
 void GangCall::go_on(const leases::GangState& state, bool confirms, Instant now) {
-  key_patience_ = {};
-  if (is_granted_) places_.reset();
+  key_retry_ = {};
+  if (is_granted_) waiter_.reset();
   if (state.stage == GangStage::kHeld) return list(state.name, now);
   if (port_.is_unwanted()) return give_up(out_of_time(now));
   const Instant next = now + state.pause;
   if (!confirms) {
-    // Begin has met an earlier gang that is still leaving its lines.
+    // Begin has met an earlier gang that is still leaving its wait queues.
     const bool is_too_early = next_part_ == 0 && state.stage >= GangStage::kEnding;
     return is_too_early ? pause_before(&GangCall::begin, next) : confirm(now);
   }
@@ -157,13 +162,13 @@ void GangCall::go_on(const leases::GangState& state, bool confirms, Instant now)
   }
   if (state.stage != GangStage::kWaiting) return pause_before(&GangCall::confirm, next);
   if (now >= until_) return give_up(done_with(leases::Busy{}, now));
-  if (!places_) places_.emplace(*this, request_.lease.token);
-  places_->rest(/*ahead=*/0, now);
+  if (!waiter_) waiter_.emplace(*this, request_.lease.token);
+  waiter_->rest(/*ahead=*/0, now);
   pause_before(&GangCall::confirm, std::min(next, until_));
 }
 
 // Every failure ends here. If the service is answering, the caller hears only once the gang is out
-// of its lines.
+// of its wait queues.
 void GangCall::give_up(Reply verdict) {
   const Instant now = verdict.ended;
   const bool is_answered = verdict.outcome == Outcome::kDone;
@@ -172,7 +177,10 @@ void GangCall::give_up(Reply verdict) {
   const bool cancels = has_begun_ && !is_granted_ && !is_refused && !verdict.abandoned &&
                        !has_sibling(&GangCall::still_wants_gang_of);
   verdict_ = std::move(verdict);
-  if (cancels) send(GangStep::Cancel{}, now);
+  // Only the client of the latest Begin can cancel, and that may have been evicted since.
+  owes_cancel_ = cancels && client_.identity() != begun_as_;
+  if (cancels)
+    send(owes_cancel_ ? Step(GangStep::Begin{request_.plan.size}) : GangStep::Cancel{}, now);
   if (!cancels || !is_answered) report(now);
 }
 

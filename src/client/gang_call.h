@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "client/client.h"
-#include "client/key_patience.h"
+#include "client/key_retry.h"
 #include "client/waiter.h"
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
 
 namespace tidelock::client {
 
@@ -56,9 +56,9 @@ class GangCall : public std::enable_shared_from_this<GangCall> {
  private:
   using Step = decltype(leases::GangStep::step);
   // A notice cuts its pause short.
-  class Places final : public Waiter {
+  class GangWaiter final : public Waiter {
    public:
-    Places(GangCall& call, leases::Token lease) : Waiter(call.client_, lease), call_(call) {}
+    GangWaiter(GangCall& call, leases::Token lease) : Waiter(call.client_, lease), call_(call) {}
 
    private:
     void on_confirm_due(Due due, Instant now) override;
@@ -97,16 +97,18 @@ class GangCall : public std::enable_shared_from_this<GangCall> {
   Instant overtime_ends_ = kNever;
   GangRequest request_;  // It has no names if the call only lists.
   Instant until_ = Instant::min();
-  std::optional<Places> places_;  // Once it has had to wait.
-  std::uint64_t pauses_ = 0;      // Only the latest counts.
-  KeyPatience key_patience_;
+  std::optional<GangWaiter> waiter_;  // Once it has had to wait.
+  std::uint64_t pauses_ = 0;          // Only the latest counts.
+  KeyRetry key_retry_;
   std::size_t next_part_ = 0;
   bool has_begun_ = false;  // The service has, or may have, a gang of this call's.
+  leases::ClientId begun_as_;
+  bool owes_cancel_ = false;  // It has given up, and first takes its gang over from `begun_as_`.
   bool may_be_granted_ = false;
   bool is_granted_ = false;
   std::size_t out_ = 0;           // Requests with no reply yet.
   std::optional<Reply> failure_;  // The first among the others.
-  std::optional<Reply> verdict_;  // Set once it has given up, and only leaves the lines.
+  std::optional<Reply> verdict_;  // Set once it has given up, and only leaves the wait queues.
 
   GangList list_;
   std::optional<leases::GangPage> first_page_;

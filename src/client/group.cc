@@ -6,14 +6,14 @@
 #include "base/prefetch.h"
 #include "client/client.h"
 #include "client/holding.h"
-#include "leases/failures.h"
+#include "leases/operations/failures.h"
 
 namespace tidelock::client {
 
 using leases::Seat;
 
 // A frontend answers a call's copies itself, so only a new call shows that a waiter lives.
-constexpr Duration kPlacesAskAnewAfter = 10s;
+constexpr Duration kWaitersAskAnewAfter = 10s;
 
 Group::Group(KeepAlives& all, std::uint32_t index)
     : all_(all),
@@ -46,8 +46,8 @@ void Group::take(Occupant& occupant, leases::Millis ttl) {
 // answers are slow and occupants keep leaving, some call must be allowed to finish.
 void Group::leave(Occupant& occupant) {
   Slot& slot = slots_[occupant.seat_];
-  const Duration patience = std::max(client_.settings().retry_for, 2 * waited_in_vain_);
-  if (slot.named) wake_by(give_up_at_ = std::min(give_up_at_, sent_at_ + patience));
+  const Duration timeout = std::max(client_.settings().retry_for, 2 * waited_in_vain_);
+  if (slot.named) wake_by(give_up_at_ = std::min(give_up_at_, sent_at_ + timeout));
   if (slot.is_scout) {
     for (Slot& other : slots_) {
       if (!other.awaits_scout) continue;
@@ -137,9 +137,9 @@ void Group::send(Instant now) {
     }
   }
   sent_at_ = now;
-  if (!request.places.empty()) give_up_at_ = now + kPlacesAskAnewAfter;
+  if (!request.waiters.empty()) give_up_at_ = now + kWaitersAskAnewAfter;
   is_large_ = request.joins.size() > KeepAlives::kFewJoins;
-  if (is_large_) give_up_at_ = now + all_.patience_with_large();
+  if (is_large_) give_up_at_ = now + all_.timeout_with_large();
   call_ = client_.connection().call(
       request, now, [this](leases::Result&& result, Instant at) { on_answer(result, at); },
       nopaxos::Priority::kUrgent);
@@ -149,8 +149,8 @@ void Group::send(Instant now) {
   }
   // Round trips may be too long for all the joins to go in turn.
   for (Slot& slot : slots_) {
-    const Duration patience = slot.is_place() ? pause_ : renewal_step(slot.ttl);
-    slot.alone |= !slot.named && slot.due <= now - patience;
+    const Duration timeout = slot.is_waiter() ? pause_ : renewal_step(slot.ttl);
+    slot.alone |= !slot.named && slot.due <= now - timeout;
   }
 }
 
@@ -158,7 +158,7 @@ Instant Group::next_keep_alive(Instant now) const {
   Duration soonest = Duration::max();
   for (const Slot& slot : slots_) {
     if (slot.occupant == nullptr || slot.alone) continue;
-    soonest = std::min(soonest, slot.is_place() ? pause_ : 2 * renewal_step(slot.ttl));
+    soonest = std::min(soonest, slot.is_waiter() ? pause_ : 2 * renewal_step(slot.ttl));
   }
   return soonest == Duration::max() ? now : now + soonest;
 }
@@ -171,14 +171,14 @@ void Group::name(Seat seat, leases::KeepAlive& request, Instant now) {
     if (request.joins.size() == all_.most_joins(now)) return;
     request.joins.push_back({seat, handle});
   }
-  leases::add_seat(slot.is_place() ? request.places : request.leases, seat);
+  leases::add_seat(slot.is_waiter() ? request.waiters : request.leases, seat);
   unfreshen(slot);
   slot.named = true;
   named_.push_back({seat, handle.token, slot.ttl});
 }
 
-// Null unless the service kept the very tokens that we have in those seats. One that has lost saved
-// writes may have earlier ones there.
+// Null unless the service kept the very tokens that we have in those seats. One that has lost
+// committed writes may have earlier ones there.
 const leases::KeptAlive* Group::checked(const leases::Result& result) const {
   const auto* answer = std::get_if<leases::KeptAlive>(&result);
   if (answer == nullptr) return nullptr;
@@ -228,11 +228,11 @@ void Group::on_answer(const leases::Result& result, Instant now) {
       longest = std::max(longest, each.ttl);
       if (is_there) {
         slot.joined = true;
-        if (slot.is_place()) slot.due = now + pause_;
+        if (slot.is_waiter()) slot.due = now + pause_;
         slot.occupant->on_kept(renewed, *answer, each.seat);
       }
       if (each.tell) each.tell(renewed);
-    } else if (slot.awaits_scout || (is_there && denied && !slot.is_place())) {
+    } else if (slot.awaits_scout || (is_there && denied && !slot.is_waiter())) {
       slot.due = std::max(slot.due, sent_at_ + pause_after_failure(slot.ttl));
       slot.occupant->on_denied();
       if (each.tell) each.tell(reply_of(result));
@@ -261,7 +261,7 @@ void Group::move_to_earlier_groups() {
   for (const Slot& slot : slots_) {
     // A move would bring an early join, which must not renew a lease that nobody has asked for.
     if (!slot.joined || slot.alone || slot.due == kNever) continue;
-    Group& earlier = all_.group_with_room(/*for_place=*/false);
+    Group& earlier = all_.group_with_room(/*for_waiter=*/false);
     if (&earlier == this) return;
     const Slot moved = slot;
     leave(*moved.occupant);

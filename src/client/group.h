@@ -9,7 +9,7 @@
 
 namespace tidelock::client {
 
-// Up to 256 leases or as many places, with one timer, and at most one keep-alive out.
+// Up to 256 leases or as many waiters, with one timer, and at most one keep-alive out.
 class Group {
  public:
   Group(KeepAlives& all, std::uint32_t index);
@@ -38,7 +38,7 @@ class Group {
     bool is_scout = false;  // It is alone, and asks for the whole group why none was kept.
     bool awaits_scout = false;
 
-    [[nodiscard]] bool is_place() const { return ttl == Occupant::kPlace; }
+    [[nodiscard]] bool is_waiter() const { return ttl == Occupant::kWaiter; }
   };
   // What a keep-alive asked for one seat. The occupant may have left since.
   struct Named {

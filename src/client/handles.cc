@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
-#include "leases/relay.h"
+#include "leases/operations/relay.h"
 
 namespace tidelock::client {
 
@@ -18,11 +18,11 @@ Handles handles_won(const leases::Operation& operation, const leases::Result& re
   std::visit(
       Overloaded{
           [&](const Acquire& asked, const Granted& got) { win(got.token, asked.secret); },
-          [&](const Acquire& asked, const Queued& got) { win(got.place, asked.secret); },
-          [&](const Confirm& asked, const Granted& got) { win(got.token, asked.place.secret); },
+          [&](const Acquire& asked, const Queued& got) { win(got.waiter, asked.secret); },
+          [&](const Confirm& asked, const Granted& got) { win(got.token, asked.waiter.secret); },
           [&](const Redeem& asked, const Granted& got) { win(got.token, asked.secret); },
           [&](const Preempt& asked, const Granted& got) { win(got.token, asked.acquire.secret); },
-          [&](const Preempt& asked, const Queued& got) { win(got.place, asked.acquire.secret); },
+          [&](const Preempt& asked, const Queued& got) { win(got.waiter, asked.acquire.secret); },
           [&](const Adopt& asked, const Adopted& got) { win(got.token, asked.secret); },
           [&](const Adopt& asked, const AdoptionPending& got) { win(got.ticket, asked.secret); },
           [&](const Transfer& asked, const Transferred& got) {

@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "leases/streams.h"
+#include "leases/streams/streams.h"
 
 namespace tidelock::client {
 

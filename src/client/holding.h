@@ -11,8 +11,9 @@
 namespace tidelock::client {
 
 // The service counts `ttl` from some moment after the request was first sent, on a clock that is
-// not ours. Belief ends first as long as the two differ by under 1% of the TTL and a millisecond.
-[[nodiscard]] constexpr Instant believe_until(Instant first_sent, Duration ttl) {
+// not ours. Local validity ends first as long as the two differ by under 1% of the TTL and a
+// millisecond.
+[[nodiscard]] constexpr Instant validity_end(Instant first_sent, Duration ttl) {
   return first_sent + ttl - (ttl / 100 + 1ms);
 }
 
@@ -41,12 +42,12 @@ class Holding final : public std::enable_shared_from_this<Holding>,
                       private Occupant,
                       private LeaseListener {
  public:
-  Holding(Client& client, Belief belief, leases::Secret secret, leases::Millis ttl, Upkeep upkeep,
-          Instant now);
+  Holding(Client& client, LocalValidity validity, leases::Secret secret, leases::Millis ttl,
+          Upkeep upkeep, Instant now);
   ~Holding();
 
-  [[nodiscard]] bool believes(Instant now) const { return now < belief_.until; }
-  [[nodiscard]] const Belief& belief() const { return belief_; }
+  [[nodiscard]] bool is_valid(Instant now) const { return now < validity_.until; }
+  [[nodiscard]] const LocalValidity& validity() const { return validity_; }
   [[nodiscard]] Standing standing(Instant now) const;
   [[nodiscard]] Trouble trouble(Instant now) const;  // As Lease::trouble().
   // The lease has been kHeld at every moment from then until `now`. It is kNever if the lease is
@@ -54,29 +55,32 @@ class Holding final : public std::enable_shared_from_this<Holding>,
   [[nodiscard]] Instant held_since(Instant now) const {
     return standing(now) == Standing::kHeld ? held_since_ : kNever;
   }
-  [[nodiscard]] leases::Handle handle() const override { return {belief_.token, secret_}; }
+  [[nodiscard]] leases::Handle handle() const override { return {validity_.token, secret_}; }
   [[nodiscard]] leases::Millis ttl() const { return ttl_; }
 
-  // The belief is up to date by the time that `on_reply` runs. A zero `ttl` is the granted one.
+  // The local validity is up to date by the time that `on_reply` runs. A zero `ttl` is the granted
+  // one.
   void renew(Instant now, ReplyHandler on_reply, leases::Millis ttl = {});
 
-  // These end the belief for good, before anything is sent and whatever the outcome.
+  // These end the local validity for good, before anything is sent and whatever the outcome.
   void release(Instant now, ReplyHandler on_reply);
   // The ticket's handle is the token in the Transferred, with `ticket_secret`.
   void transfer(leases::Secret ticket_secret, Instant now, ReplyHandler on_reply);
   void hand_off(Instant now, ReplyHandler on_reply);
   void detach(Instant now);  // Leaves the lease to whoever has its handle.
 
-  // For a client that is closing. The belief runs out by itself, and is in doubt until then.
+  // For a client that is closing. The local validity runs out by itself, and is in doubt until
+  // then.
   void stop_renewing(Instant now);
 
   // Replaces the Upkeep's `on_change`, which hears of the changes after `now`.
   void follow_standing(decltype(Upkeep::on_change) on_change, Instant now);
-  // From now on `on_belief` gets each new end of the belief as it changes, after earlier followers.
-  void follow_belief(std::function<void(Instant until)> on_belief);
-  // Gives `on_belief` the present end, and does so again while that is over a TTL away. A fence is
-  // set an eighth of its wait early, which after a long renewal is before any doubt.
-  void repeat_belief(Instant now);
+  // From now on `on_validity` gets each new end of the local validity as it changes, after earlier
+  // followers.
+  void follow_validity(std::function<void(Instant until)> on_validity);
+  // Gives `on_validity` the present end, and does so again while that is over a TTL away. A fence
+  // is set an eighth of its wait early, which after a long renewal is before any doubt.
+  void repeat_validity(Instant now);
 
  private:
   ReplyHandler on_due(Instant due, Instant now) override;
@@ -86,10 +90,10 @@ class Holding final : public std::enable_shared_from_this<Holding>,
   void on_prompt(Instant now) override;
   void on_renewed(const Reply& reply);
   void on_timer(Instant now);
-  void believe(Instant until, Instant now);
+  void extend_validity(Instant until, Instant now);
   void end(Standing how, Instant now);
   void set_timer(Instant now);
-  [[nodiscard]] Instant doubt_at() const { return belief_.until - ttl_ / 4; }
+  [[nodiscard]] Instant doubt_at() const { return validity_.until - ttl_ / 4; }
   // An outage of 40% of the TTL is over by then, and an answer can still come before the doubt.
   [[nodiscard]] Instant last_try_at() const { return doubt_at() - Duration(ttl_) / 80; }
   void plan_renewal();
@@ -98,15 +102,15 @@ class Holding final : public std::enable_shared_from_this<Holding>,
   }
 
   Client& client_;
-  Belief belief_;
+  LocalValidity validity_;
   leases::Secret secret_;
   leases::Millis ttl_;
   Upkeep upkeep_;
-  std::function<void(Instant until)> on_belief_;
+  std::function<void(Instant until)> on_validity_;
   Timer timer_;
 
   Instant held_since_;
-  Instant repeat_belief_at_ = kNever;
+  Instant repeat_validity_at_ = kNever;
   Instant no_renewal_before_;  // kNever while an automatic Renew is out.
   Duration stalled_when_renewed_;
   Trouble trouble_ = Trouble::kNone;  // As of the last answer, or of its end.

@@ -23,8 +23,20 @@ Duration ttl_in(const leases::Result& result) {
 }  // namespace
 
 void Identity::enrol(Instant now) {
-  if (id_ != leases::ClientId{} || call_ != nopaxos::CallId{}) return;
+  if (id_ != leases::ClientId{}) return;
+  if (call_ == nopaxos::CallId{}) {
+    nonce_ = {connection_.random()};
+    asked_at_ = now;
+  } else if (is_urgent_ || !is_needed_soon()) {
+    return;
+  }
+  connection_.cancel(call_);
   send_registration({}, Instant::min(), now);
+}
+
+// A frontend cannot tell that a Register is for upkeep, so only an urgent one passes its backlog.
+bool Identity::is_needed_soon() const {
+  return waiting_.has(Task::Line::kUrgent) || waiting_.has(Task::Line::kUpkeep);
 }
 
 bool Identity::number(leases::Write& write, Instant now) {
@@ -44,12 +56,12 @@ bool Identity::number(leases::Write& write, Instant now) {
 void Identity::send_registration(std::vector<leases::Handle> handles, Instant shown_until,
                                  Instant now) {
   using nopaxos::Priority;
-  const leases::Nonce nonce{connection_.random()};
-  const leases::Request request = handles.empty() ? leases::Request(leases::Register{nonce})
-                                                  : leases::RegisterHolder{nonce, handles.back()};
+  const leases::Request request = handles.empty() ? leases::Request(leases::Register{nonce_})
+                                                  : leases::RegisterHolder{nonce_, handles.back()};
+  is_urgent_ = is_needed_soon();
   call_ = connection_.call(
       request, now,
-      [this, now, shown_until, handles = std::move(handles)](leases::Result&& result, Instant at) {
+      [this, shown_until, handles = std::move(handles)](leases::Result&& result, Instant at) {
         const auto* failed = std::get_if<leases::Failed>(&result);
         if (failed != nullptr && failed->reason == leases::Failed::Reason::kFull) {
           if (handles.size() > 1) {
@@ -58,12 +70,12 @@ void Identity::send_registration(std::vector<leases::Handle> handles, Instant sh
           std::vector next = waiting_.handles_since(shown_until);
           if (!next.empty()) return send_registration(std::move(next), at, at);
         }
-        on_registered(result, now, at);
+        on_registered(result, at);
       },
-      waiting_.has(Priority::kUrgent) ? Priority::kUrgent : Priority::kOrdinary);
+      is_urgent_ ? Priority::kUrgent : Priority::kOrdinary);
 }
 
-void Identity::on_registered(const leases::Result& result, Instant asked_at, Instant now) {
+void Identity::on_registered(const leases::Result& result, Instant now) {
   call_ = {};
   const auto* registered = std::get_if<leases::Registered>(&result);
   if (registered == nullptr) {
@@ -73,7 +85,7 @@ void Identity::on_registered(const leases::Result& result, Instant asked_at, Ins
   id_ = registered->client;
   idle_limit_ = registered->idle_limit;
   last_number_ = {};
-  last_seen_ = asked_at;
+  last_seen_ = asked_at_;
   owner_.resume(now);
 }
 
@@ -100,6 +112,7 @@ bool Identity::may_be_evicted(Instant now) const {
 void Identity::send_refresh(Instant now) {
   if (call_ != nopaxos::CallId{}) return;
   has_streamed_ = false;
+  is_urgent_ = true;
   const leases::RequestNumber finished = last_number_;
   call_ = connection_.call(
       leases::Write{id_, ++last_number_, finished, leases::Resolve{}}, now,

@@ -22,7 +22,8 @@ class Identity {
 
   static constexpr Duration kRegisterBackoff = 1s;
 
-  // A registration takes its priority and its proof of a lease from the requests that wait.
+  // A registration takes its priority and its proof of a lease from the requests that wait. It is
+  // promoted if one comes later that needs it soon.
   Identity(Connection& connection, const TaskQueue& waiting, Owner& owner)
       : connection_(connection), waiting_(waiting), owner_(owner) {}
   Identity(const Identity&) = delete;
@@ -56,7 +57,8 @@ class Identity {
 
  private:
   void send_registration(std::vector<leases::Handle> handles, Instant shown_until, Instant now);
-  void on_registered(const leases::Result& result, Instant asked_at, Instant now);
+  void on_registered(const leases::Result& result, Instant now);
+  [[nodiscard]] bool is_needed_soon() const;
   void on_timer(Instant now);
   void set_timer(Instant at) { timer_.set(timer_at_ = at); }
   void plan_refresh(Instant now);
@@ -71,7 +73,10 @@ class Identity {
   leases::RequestNumber last_number_;
   leases::RequestNumber oldest_out_;
   nopaxos::CallId call_;  // A Register or a refresh. Writes wait for it.
+  leases::Nonce nonce_;   // Of the latest registration. A promotion keeps both,
+  Instant asked_at_;      // since the first call may yet be executed.
   Duration idle_limit_{};
+  bool is_urgent_ = false;       // The call.
   bool refresh_failed_ = false;  // The last one came too late to keep its identity.
   bool has_streamed_ = false;    // Since the last refresh, so the service may keep many results.
   Instant last_seen_;            // The service has heard from this identity at this time or later.

@@ -12,7 +12,7 @@ namespace tidelock::client {
 constexpr Duration kLargeCallIsLostAfter = 400ms;
 
 void Occupant::take_seat(Client& client, leases::Millis ttl) {
-  client.keep_alives().group_with_room(ttl == kPlace).take(*this, ttl);
+  client.keep_alives().group_with_room(ttl == kWaiter).take(*this, ttl);
 }
 
 void Occupant::leave_seat() {
@@ -38,11 +38,11 @@ void KeepAlives::abandon(Instant now) {
   }
 }
 
-Group& KeepAlives::group_with_room(bool for_place) {
-  auto& [groups, first] = pools_[for_place ? 1 : 0];
+Group& KeepAlives::group_with_room(bool for_waiter) {
+  auto& [groups, first] = pools_[for_waiter ? 1 : 0];
   while (first < groups.size() && !groups[first]->has_room()) ++first;
   if (first == groups.size()) {
-    const std::size_t index = pools_.size() * first + (for_place ? 1 : 0);
+    const std::size_t index = pools_.size() * first + (for_waiter ? 1 : 0);
     groups.push_back(std::make_unique<Group>(*this, static_cast<std::uint32_t>(index)));
   }
   return *groups[first];
@@ -58,7 +58,7 @@ void KeepAlives::note_delay(Duration until_answered) {
   if (last_delay_ >= kLargeCallIsLostAfter / 4) joins_few_until_ = Instant::min();
 }
 
-Duration KeepAlives::patience_with_large() const { return kLargeCallIsLostAfter + 2 * last_delay_; }
+Duration KeepAlives::timeout_with_large() const { return kLargeCallIsLostAfter + 2 * last_delay_; }
 
 void KeepAlives::note_room(std::uint32_t group) {
   std::size_t& first = pools_[group % pools_.size()].first_with_room;

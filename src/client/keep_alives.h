@@ -1,5 +1,5 @@
-// Keeps a client's leases and places in line alive, many with one request.
-// docs/internals/keep-alives.md has the rules.
+// Keeps a client's leases and waiters alive, many with one request. docs/internals/keep-alives.md
+// has the rules.
 #pragma once
 
 #include <array>
@@ -10,7 +10,7 @@
 
 #include "client/reply.h"
 #include "client/timer.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::client {
 
@@ -21,12 +21,12 @@ class Group;
 // gives, so that a fleet spreads out again after an outage.
 //
 // Two steps are just under the time from one renewal until the next is needed, so only a lease's
-// first renewal is much earlier than that. The millisecond offsets the one in believe_until(),
-// which would make that time less than two steps for the shortest TTLs.
+// first renewal is much earlier than that. The millisecond offsets the one in validity_end(), which
+// would make that time less than two steps for the shortest TTLs.
 [[nodiscard]] constexpr Duration renewal_step(Duration ttl) { return ttl * 16 / 100; }
-[[nodiscard]] constexpr Instant renewal_time(std::uint64_t phase, Instant believed_until,
+[[nodiscard]] constexpr Instant renewal_time(std::uint64_t phase, Instant valid_until,
                                              Duration ttl) {
-  const Instant latest = believed_until + 1ms - ttl * 2 / 3;
+  const Instant latest = valid_until + 1ms - ttl * 2 / 3;
   const auto position = static_cast<std::uint64_t>(latest.time_since_epoch().count()) + phase;
   return latest - Duration(position % static_cast<std::uint64_t>(renewal_step(ttl).count()));
 }
@@ -34,7 +34,7 @@ class Group;
 // A renewal that fails at once must not be repeated at once.
 [[nodiscard]] constexpr Duration pause_after_failure(Duration ttl) { return ttl / 20; }
 
-// A lease that renews itself, or a place in line. Nothing is sent for one that has left its seat.
+// A lease that renews itself, or a waiter. Nothing is sent for one that has left its seat.
 class Occupant {
  public:
   Occupant() = default;
@@ -44,7 +44,7 @@ class Occupant {
  protected:
   ~Occupant() { leave_seat(); }
 
-  static constexpr leases::Millis kPlace{};  // In place of a TTL.
+  static constexpr leases::Millis kWaiter{};  // In place of a TTL.
   void take_seat(Client& client, leases::Millis ttl);
   void leave_seat();
   [[nodiscard]] bool is_seated() const { return group_ != nullptr; }
@@ -88,17 +88,17 @@ class KeepAlives {
   friend class Group;
   friend class Occupant;
 
-  // Leases have the even groups and places the odd ones, so that no lease waits for places.
+  // Leases have the even groups and waiters the odd ones, so that no lease waits for waiters.
   struct Pool {
     std::vector<std::unique_ptr<Group>> groups;
     std::size_t first_with_room = 0;  // No earlier group has a free seat.
   };
 
-  [[nodiscard]] Group& group_with_room(bool for_place);
+  [[nodiscard]] Group& group_with_room(bool for_waiter);
   [[nodiscard]] std::size_t most_joins(Instant now) const;  // In one keep-alive.
   void note_large_loss(Instant now) { joins_few_until_ = now + 1min; }
   void note_delay(Duration until_answered);
-  [[nodiscard]] Duration patience_with_large() const;
+  [[nodiscard]] Duration timeout_with_large() const;
   void note_room(std::uint32_t group);
   [[nodiscard]] leases::KeepAlive begin(std::uint32_t group);
 

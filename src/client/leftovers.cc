@@ -3,7 +3,7 @@
 #include "base/overloaded.h"
 #include "client/client.h"
 #include "client/handles.h"
-#include "leases/relay.h"
+#include "leases/operations/relay.h"
 
 namespace tidelock::client {
 
@@ -36,7 +36,7 @@ void Leftovers::give_back(const leases::Operation& operation, const leases::Resu
   }
 }
 
-// A Confirm awaits Client::give_back_turn(), since a later one may win a lease with that secret.
+// A Confirm awaits Client::give_back_offer(), since a later one may win a lease with that secret.
 void Leftovers::on_lost_result(const Task& task, Instant now) {
   const leases::Operation& operation = task.write()->operation;
   const auto* relay = std::get_if<leases::Relay>(&operation);
@@ -55,26 +55,29 @@ void Leftovers::on_lost_result(const Task& task, Instant now) {
           for (const leases::Secret secret : some.secrets) release(name, secret);
         }
       },
-      [&](const leases::Confirm& turn) {
-        if (task.turns_name) release(*task.turns_name, turn.place.secret);
+      [&](const leases::Confirm& confirm) {
+        if (task.offered_name) release(*task.offered_name, confirm.waiter.secret);
       },
       [](const auto&) {}};
   std::visit(cases, leases::unwrap(operation));
 }
 
 // A release with another holder's token has the wrong secret, and changes nothing.
-void Leftovers::release_by_secret(const leases::Get& holders, leases::Secret secret, Instant now) {
-  client_.read(holders, now, [=, this](const Reply& reply) {
+void Leftovers::release_by_secret(const leases::Get& holders, leases::Secret secret, Instant now,
+                                  KeyRetry timeout) {
+  client_.read(holders, now, [=, this](const Reply& reply) mutable {
     if (reply.abandoned) return;
     if (reply.outcome == Outcome::kUnknown) return release_by_secret(holders, secret, reply.ended);
-    if (reply.outcome == Outcome::kNotExecuted) {
+    const bool awaits_key = client_.settings().key_may_change && timeout.bears(reply, kNever);
+    if (reply.outcome == Outcome::kNotExecuted || awaits_key) {
       // A full queue or a refused registration ends the read at once, so the next one waits.
       const auto pause = rereads_.emplace(rereads_.end());
       pause->emplace(client_.connection().schedule(), [=, this](Instant at) {
         rereads_.erase(pause);
-        release_by_secret(holders, secret, at);
+        release_by_secret(holders, secret, at, timeout);
       });
-      return (*pause)->set(reply.ended + Identity::kRegisterBackoff);
+      return (*pause)->set(reply.ended + (awaits_key ? client_.settings().poll_interval
+                                                     : Identity::kRegisterBackoff));
     }
     const auto* page = reply.as<leases::Lease>();
     if (page == nullptr || page->holders.empty()) return;

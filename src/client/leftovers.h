@@ -3,6 +3,7 @@
 #include <list>
 #include <optional>
 
+#include "client/key_retry.h"
 #include "client/task.h"
 #include "client/unclaimed.h"
 
@@ -11,7 +12,7 @@ namespace tidelock::client {
 class Client;
 
 // Gives back what a Client's writes won after their callers had been told "unknown". Nobody knows
-// of such a lease or place, so it would block its name until it expired.
+// of such a lease or waiter, so it would block its name until it expired.
 class Leftovers {
  public:
   explicit Leftovers(Client& client) : client_(client) {}
@@ -22,7 +23,8 @@ class Leftovers {
   // A release found its handle gone. An unknown write of this client may have spent it.
   void on_gone(const leases::Operation& release, Instant now);
   // Releases whichever of those holders has that secret.
-  void release_by_secret(const leases::Get& holders, leases::Secret secret, Instant now);
+  void release_by_secret(const leases::Get& holders, leases::Secret secret, Instant now,
+                         KeyRetry timeout = {});
 
   [[nodiscard]] Unclaimed& unclaimed() { return unclaimed_; }
 

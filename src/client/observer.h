@@ -4,13 +4,13 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "protocol/client_messages.h"
 
 namespace tidelock::client {
 
 // "I hold this name until then."
-struct Belief {
+struct LocalValidity {
   Bytes name;
   leases::Token token;
   std::uint16_t limit = leases::kExclusive;
@@ -32,9 +32,9 @@ class Observer {
                          Instant /*now*/) {}
   // Instead of an answer: nobody waits for one any more. A copy may yet be executed.
   virtual void on_cancel(nopaxos::CallId) {}
-  // The token is believed from `now` until `belief.until`, in place of what was said before. That
+  // The token is believed from `now` until `validity.until`, in place of what was said before. That
   // is no later than `now` when the holder has stopped believing.
-  virtual void on_belief(const Belief&, Instant /*now*/) {}
+  virtual void on_validity(const LocalValidity&, Instant /*now*/) {}
 };
 
 }  // namespace tidelock::client

@@ -50,9 +50,9 @@ RangeReader::Stream* RangeReader::find(StreamId id) {
   return found == streams_.end() ? nullptr : &found->second;
 }
 
-bool RangeReader::may_go_on(StreamId id, const Patience& patience) const {
+bool RangeReader::may_go_on(StreamId id, const Timeout& timeout) const {
   const Stream& stream = streams_.at(id);
-  return stream.floor_revision >= patience.not_before &&
+  return stream.floor_revision >= timeout.not_before &&
          (stream.range.subject != leases::Subject::kNames ||
           fresh_scans_.contains({stream.range.prefix, id}));
 }
@@ -72,12 +72,12 @@ void RangeReader::forget(StreamId id) {
   streams_.erase(id);
 }
 
-StreamId RangeReader::next(ReadRange range, const Patience& patience, Instant now,
+StreamId RangeReader::next(ReadRange range, const Timeout& timeout, Instant now,
                            ReplyHandler on_reply) {
   StreamId id;
   // The latest, so a caller that goes on from within its handler gets its own stream.
   auto [first, end] = idle_.equal_range(wire::encode(range));
-  if (first != end && may_go_on(std::prev(end)->second, patience)) {
+  if (first != end && may_go_on(std::prev(end)->second, timeout)) {
     id = (--end)->second;
     idle_.erase(end);
   } else {
@@ -89,7 +89,7 @@ StreamId RangeReader::next(ReadRange range, const Patience& patience, Instant no
   }
   Stream& stream = streams_.at(id);
   stream.on_reply = std::move(on_reply);
-  stream.patience = patience;
+  stream.timeout = timeout;
   stream.confirmed = false;
   // A read that is out began too early to end this call.
   stream.arrivals += stream.reading ? 1 : 0;
@@ -100,7 +100,7 @@ StreamId RangeReader::next(ReadRange range, const Patience& patience, Instant no
 void RangeReader::hurry(StreamId call, Instant now) {
   Stream* stream = find(call);
   if (stream == nullptr || !stream->on_reply) return;
-  stream->patience.until = std::min(stream->patience.until, now);
+  stream->timeout.until = std::min(stream->timeout.until, now);
   if (!stream->reading) read(call, *stream, now);
 }
 
@@ -128,18 +128,18 @@ void RangeReader::step(StreamId id, Instant now) {
   Instant next = stream.puller.advance(now, send);
   // A crowd that gets no answer must pull no more often than when it is quiet.
   if (sent && stream.puller.silences() >= kSilencesBeforeARead) {
-    stream.puller.rest(*sent, now + std::max(stream.puller.patience(), stream.pause));
+    stream.puller.rest(*sent, now + std::max(stream.puller.timeout(), stream.pause));
     next = stream.puller.advance(now, send);
   }
   const bool flows =
       stream.floor && !stream.refused && stream.puller.silences() < kSilencesBeforeARead;
-  const bool ends = now >= stream.patience.until && flows && !stream.patience.ends_with_read;
+  const bool ends = now >= stream.timeout.until && flows && !stream.timeout.ends_with_read;
   if (ends || stream.confirmed || !stream.ready.records.empty() ||
       stream.ready.through == leases::kAfterAllNames) {
     return deliver(id, stream, now);
   }
   // An ordinary read finds a frontend that works, or says what is wrong. It also makes progress.
-  const Instant read_at = std::min(stream.patience.until, flows ? kNever : stream.read_at);
+  const Instant read_at = std::min(stream.timeout.until, flows ? kNever : stream.read_at);
   if (!stream.reading && now >= read_at) read(id, stream, now);
   if (!stream.reading) next = std::min(next, read_at);
   stream.timer->set(next);
@@ -157,7 +157,7 @@ void RangeReader::deliver(StreamId id, Stream& stream, Instant now) {
 void RangeReader::read(StreamId id, Stream& stream, Instant now) {
   stream.reading = true;
   ReadRange range{stream.range.subject, stream.range.prefix, stream.ready.through};
-  const bool is_last = now >= stream.patience.until;
+  const bool is_last = now >= stream.timeout.until;
   // All the watchers of a frontend that has died come here. An empty range costs next to nothing.
   if (std::exchange(stream.was_heard, false) && !stream.refused && !is_last)
     range.until = range.after;
@@ -186,7 +186,7 @@ void RangeReader::read(StreamId id, Stream& stream, Instant now) {
 void RangeReader::take_in(Stream& stream, const Piece& piece, const Reply& reply) {
   const Instant now = reply.ended;
   if (piece.through > stream.ready.through) append(stream.ready, piece);
-  stream.read_at = piece.more ? now : now + std::max(stream.patience.interval, stream.pause);
+  stream.read_at = piece.more ? now : now + std::max(stream.timeout.interval, stream.pause);
   // A pull from the earlier position would bring the same changes again.
   stream.puller.start_after(stream.ready.through);
   if (!stream.floor)

@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "client/client.h"
-#include "leases/puller.h"
+#include "leases/streams/puller.h"
 
 namespace tidelock::client {
 
@@ -21,7 +21,7 @@ namespace tidelock::client {
 // Destroy it only together with its Client.
 class RangeReader {
  public:
-  struct Patience {
+  struct Timeout {
     Instant until = kNever;
     // Whether a call that finds no record by then makes a read, and so reflects every earlier call.
     bool ends_with_read = true;
@@ -35,10 +35,10 @@ class RangeReader {
   RangeReader& operator=(const RangeReader&) = delete;
   ~RangeReader();
 
-  // Ends with the next records of `range`, which has no `until`, or when its patience is over.
-  nopaxos::StreamId next(leases::ReadRange range, const Patience& patience, Instant now,
+  // Ends with the next records of `range`, which has no `until`, or when its timeout is over.
+  nopaxos::StreamId next(leases::ReadRange range, const Timeout& timeout, Instant now,
                          ReplyHandler on_reply);
-  void hurry(nopaxos::StreamId call, Instant now);  // Ends the patience of a call that is waiting.
+  void hurry(nopaxos::StreamId call, Instant now);  // Ends the timeout of a call that is waiting.
   void stop_waiting(Instant now);                   // Of every call.
 
   // One page of names: one read, at one moment.
@@ -60,8 +60,8 @@ class RangeReader {
     std::optional<Timer> timer;
 
     ReplyHandler on_reply;  // Empty while it is idle.
-    Patience patience;
-    bool confirmed = false;  // By a read that began when the patience was over.
+    Timeout timeout;
+    bool confirmed = false;  // By a read that began when the timeout was over.
   };
   struct Listing {
     leases::ReadRange range;
@@ -80,7 +80,7 @@ class RangeReader {
   void pull(nopaxos::PullId id, std::uint32_t pieces, nopaxos::Slot floor, leases::ReadRange range);
 
   [[nodiscard]] Stream* find(nopaxos::StreamId id);
-  [[nodiscard]] bool may_go_on(nopaxos::StreamId id, const Patience& patience) const;
+  [[nodiscard]] bool may_go_on(nopaxos::StreamId id, const Timeout& timeout) const;
   void add_scan(nopaxos::StreamId id, const Bytes& prefix, bool may_be_new);
   void forget(nopaxos::StreamId id);
   void step(nopaxos::StreamId id, Instant now);

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/reply.h"
-#include "leases/validation.h"
+#include "leases/admission/validation.h"
 
 namespace tidelock::client {
 

@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "client/record_calls.h"
-#include "leases/record_validation.h"
-#include "leases/relay.h"
+#include "leases/admission/record_validation.h"
+#include "leases/operations/relay.h"
 #include "wire/codec.h"
 
 namespace tidelock::client {

@@ -4,7 +4,7 @@
 
 #include "base/overloaded.h"
 #include "client/record_calls.h"
-#include "leases/record_validation.h"
+#include "leases/admission/record_validation.h"
 #include "wire/codec.h"
 
 namespace tidelock::client {

@@ -7,7 +7,7 @@
 #include <variant>
 
 #include "base/time.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::client {
 
@@ -28,7 +28,7 @@ struct Reply {
   bool still_trying = false;
   bool abandoned = false;  // The client's owner ended the request, so asking again is pointless.
   // The highest token that the client had been issued by `first_sent`. Tokens only grow, so a grant
-  // at or below it comes from a cluster that has lost saved writes.
+  // at or below it comes from a cluster that has lost committed writes.
   leases::Token token_floor;
 
   // The result, if the request is done and that is its type.

@@ -45,7 +45,7 @@ struct Task {
   };
   // Where it waits while it is queued. See TaskQueue.
   enum class Line : std::uint8_t { kUrgent, kUpkeep, kFresh, kBacklog };
-  // How it left the queue. See Window.
+  // How it left the queue. See SendWindow.
   enum class Departure : std::uint8_t { kUrgent, kInBatch, kBesideBatch };
   // What it waits for once it has left.
   enum class Awaits : std::uint8_t {
@@ -98,7 +98,7 @@ struct Task {
   Instant deadline;           // Of this stage.
   std::optional<Timer> timer;
   std::optional<TokenEntry> gives_up;
-  std::unique_ptr<Bytes> turns_name;  // Of a Confirm, after Client::give_back_turn().
+  std::unique_ptr<Bytes> offered_name;  // Of a Confirm, after Client::give_back_offer().
 };
 
 }  // namespace tidelock::client

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "client/window.h"
-#include "leases/relay.h"
-#include "leases/traits.h"
-#include "leases/upkeep.h"
+#include "client/send_window.h"
+#include "leases/admission/traits.h"
+#include "leases/admission/upkeep.h"
+#include "leases/operations/relay.h"
 #include "leases/write_window.h"
 
 namespace tidelock::client {
@@ -58,7 +58,7 @@ void TaskQueue::bring_forward_users_of(const leases::Operation& upkeep) {
   const auto [purpose, given_up] = leases::traits_of(upkeep);
   if (purpose != leases::Traits::Purpose::kGivesUp) return;
   Tasks& fresh = line(Line::kFresh);
-  const auto searched = std::min<std::ptrdiff_t>(std::ssize(fresh), Window::kMaxBatch);
+  const auto searched = std::min<std::ptrdiff_t>(std::ssize(fresh), SendWindow::kMaxBatch);
   for (auto next = std::prev(fresh.end(), searched); next != fresh.end();) {
     const auto task = next++;
     if (!needs(*task, given_up.value_or(leases::Handle{}).token)) continue;

@@ -15,7 +15,7 @@ namespace tidelock::client {
 // The requests that wait in a Client, and the order in which they leave. There are four lines:
 //
 //   urgent   in the order in which their leases stop being safe;
-//   upkeep   ordinary writes without which something lapses (leases/upkeep.h), in order;
+//   upkeep   ordinary writes without which something lapses (leases/admission/upkeep.h), in order;
 //   fresh    all other ordinary requests, in order;
 //   backlog  fresh ones that were set aside. They return when there is spare capacity.
 class TaskQueue {

@@ -11,7 +11,7 @@ void Schedule::run(Instant now) {
   while (next() <= now && !heap_.empty()) {
     const Entry entry = pop();
     if (is_stale(entry)) continue;
-    Timer& timer = *seats_[entry.seat].timer;
+    Timer& timer = *cells_[entry.cell].timer;
     timer.set(kNever);
     const Timer::Action action = timer.action_;  // A copy, which outlives the timer.
     action(now);
@@ -27,8 +27,8 @@ Instant Schedule::next() {
 Schedule::Entry Schedule::pop() {
   const Entry earliest = heap_.front();
   // One of these two comes next.
-  for (std::size_t i = 1; i <= 2 && i < heap_.size(); ++i) prefetch_line(&seats_[heap_[i].seat]);
-  prefetch_line(seats_[earliest.seat].timer);
+  for (std::size_t i = 1; i <= 2 && i < heap_.size(); ++i) prefetch_line(&cells_[heap_[i].cell]);
+  prefetch_line(cells_[earliest.cell].timer);
   pop_earliest(heap_);
   return earliest;
 }
@@ -40,28 +40,28 @@ std::uint32_t Schedule::add(Timer& timer, Instant when) {
     heap_.erase(std::remove_if(heap_.begin(), heap_.end(), stale), heap_.end());
     std::make_heap(heap_.begin(), heap_.end(), std::greater());
   }
-  if (first_free_ == kNoSeat) {
-    first_free_ = seats_.size();
-    seats_.push_back({.ticket = kNoSeat});
+  if (first_free_ == kNoCell) {
+    first_free_ = cells_.size();
+    cells_.push_back({.ticket = kNoCell});
   }
-  const std::uint32_t seat = std::exchange(first_free_, seats_[first_free_].ticket);
-  seats_[seat] = {&timer, ++last_ticket_};
+  const std::uint32_t cell = std::exchange(first_free_, cells_[first_free_].ticket);
+  cells_[cell] = {&timer, ++last_ticket_};
   ++taken_;
-  if (first_free_ != kNoSeat) prefetch_line(&seats_[first_free_]);
-  heap_.push_back({when, last_ticket_, seat});
+  if (first_free_ != kNoCell) prefetch_line(&cells_[first_free_]);
+  heap_.push_back({when, last_ticket_, cell});
   std::push_heap(heap_.begin(), heap_.end(), std::greater());
   prefetch_line(&heap_[heap_.size() / 2], kCacheLine);  // The parents of the next few.
-  return seat;
+  return cell;
 }
 
-void Schedule::remove(std::uint32_t seat) {
-  seats_[seat] = {.ticket = std::exchange(first_free_, seat)};
+void Schedule::remove(std::uint32_t cell) {
+  cells_[cell] = {.ticket = std::exchange(first_free_, cell)};
   --taken_;
 }
 
 bool Schedule::is_stale(const Entry& entry) const {
-  const Seat& seat = seats_[entry.seat];
-  return seat.timer == nullptr || seat.ticket != entry.ticket;
+  const Cell& cell = cells_[entry.cell];
+  return cell.timer == nullptr || cell.ticket != entry.ticket;
 }
 
 }  // namespace tidelock::client

@@ -14,7 +14,7 @@ namespace tidelock::client {
 
 class Timer;
 
-// Nearly every timer is cancelled before it fires. So that only frees its seat, and the entry in
+// Nearly every timer is cancelled before it fires. So that only frees its cell, and the entry in
 // the heap goes later. Neither touches another timer's memory.
 class Schedule {
  public:
@@ -28,17 +28,17 @@ class Schedule {
 
  private:
   friend class Timer;
-  static constexpr std::uint32_t kNoSeat = std::numeric_limits<std::uint32_t>::max();
+  static constexpr std::uint32_t kNoCell = std::numeric_limits<std::uint32_t>::max();
   static constexpr std::uint32_t kMostForExactTimes = 256;
 
-  struct Seat {
+  struct Cell {
     Timer* timer = nullptr;    // Null while it is free.
-    std::uint64_t ticket = 0;  // Of the entry that counts; if it is free, the next free seat.
+    std::uint64_t ticket = 0;  // Of the entry that counts; if it is free, the next free cell.
   };
   struct Entry {
     Instant when;
     std::uint64_t ticket = 0;  // Counts the calls of add().
-    std::uint32_t seat = 0;
+    std::uint32_t cell = 0;
 
     friend bool operator>(const Entry& one, const Entry& other) {
       return one.when != other.when ? one.when > other.when : one.ticket > other.ticket;
@@ -46,13 +46,13 @@ class Schedule {
   };
 
   [[nodiscard]] std::uint32_t add(Timer& timer, Instant when);
-  void remove(std::uint32_t seat);
+  void remove(std::uint32_t cell);
   Entry pop();
   [[nodiscard]] bool is_stale(const Entry& entry) const;
 
   absl::InlinedVector<Entry, 2> heap_;
-  absl::InlinedVector<Seat, 2> seats_;
-  std::uint32_t first_free_ = kNoSeat;
+  absl::InlinedVector<Cell, 2> cells_;
+  std::uint32_t first_free_ = kNoCell;
   std::uint32_t taken_ = 0;
   std::uint64_t last_ticket_ = 0;
 };
@@ -68,8 +68,8 @@ class Timer {
   ~Timer() { set(kNever); }
 
   void set(Instant when) {
-    if (seat_ != Schedule::kNoSeat) schedule_.remove(std::exchange(seat_, Schedule::kNoSeat));
-    if (when != kNever) seat_ = schedule_.add(*this, when);
+    if (cell_ != Schedule::kNoCell) schedule_.remove(std::exchange(cell_, Schedule::kNoCell));
+    if (when != kNever) cell_ = schedule_.add(*this, when);
   }
 
  private:
@@ -77,7 +77,7 @@ class Timer {
 
   Schedule& schedule_;
   Action action_;
-  std::uint32_t seat_ = Schedule::kNoSeat;
+  std::uint32_t cell_ = Schedule::kNoCell;
 };
 
 }  // namespace tidelock::client

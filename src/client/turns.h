@@ -21,7 +21,7 @@ class Applicant {
     friend bool operator<(const Place& one, const Place& other) { return one.until < other.until; }
 
     Applicant& owner;
-    Instant until;  // When its belief ends, or it stops being fresh.
+    Instant until;  // When its local validity ends, or it stops being fresh.
   };
   using Unlinks = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
   using ListPlace = Place<boost::intrusive::list_base_hook<Unlinks>>;

@@ -1,8 +1,8 @@
 #include "client/unclaimed.h"
 
 #include "base/overloaded.h"
-#include "leases/relay.h"
-#include "leases/traits.h"
+#include "leases/admission/traits.h"
+#include "leases/operations/relay.h"
 
 namespace tidelock::client {
 namespace {

@@ -14,11 +14,11 @@ Waiter::Waiter(Client& client, leases::Token lease)
     : handle_{lease},
       poll_interval_(client.settings().poll_interval),
       told_(client.connection().schedule(), [this](Instant now) { on_told(now); }),
-      subscription_(client.connection().turn_notices(), lease, told_) {}
+      subscription_(client.connection().offer_notices(), lease, told_) {}
 
-Waiter::Waiter(Client& client, leases::Handle place) : Waiter(client, place.token) {
-  handle_ = place;
-  take_seat(client, kPlace);
+Waiter::Waiter(Client& client, leases::Handle waiter) : Waiter(client, waiter.token) {
+  handle_ = waiter;
+  take_seat(client, kWaiter);
 }
 
 void Waiter::rest(std::uint16_t ahead, Instant now) {
@@ -30,7 +30,7 @@ void Waiter::rest(std::uint16_t ahead, Instant now) {
 }
 
 void Waiter::on_told(Instant now) {
-  if (stage_ == Stage::kResting) return on_confirm_due(Due::kTurn, now);
+  if (stage_ == Stage::kResting) return on_confirm_due(Due::kOffer, now);
   stage_ = Stage::kTold;
 }
 

@@ -1,10 +1,10 @@
-// Standing in line, for a lone place, a gang and a gateway's caller alike.
+// Staying in the wait queue, for a lone waiter, a gang and a gateway's caller alike.
 #pragma once
 
 #include <cstdint>
 
 #include "client/keep_alives.h"
-#include "client/turn_notices.h"
+#include "client/offer_notices.h"
 
 namespace tidelock::client {
 
@@ -17,27 +17,27 @@ namespace tidelock::client {
 class Waiter : private Occupant {
  public:
   enum class Stage : std::uint8_t {
-    kAsking,   // A request is out. A wait begins here, with the one that joined the line.
-    kTold,     // Its turn has come meanwhile, perhaps after that request ran.
+    kAsking,   // A request is out. A wait begins here, with the one that joined the wait queue.
+    kTold,     // Its offer has come meanwhile, perhaps after that request ran.
     kResting,  // It needs no request until on_confirm_due().
   };
   enum class Due : std::uint8_t {
-    kTurn,  // The service has said that a Confirm would be granted.
-    kPoll,  // No keep-alive keeps the place, so only a Confirm shows that its waiter is alive.
+    kOffer,  // The service has said that a Confirm would be granted.
+    kPoll,   // No keep-alive keeps the waiter, so only a Confirm shows that it is alive.
   };
 
-  // The service has said that the turn has not come, and that `ahead` waiters come first.
+  // The service has said that the offer has not come, and that `ahead` waiters come first.
   void rest(std::uint16_t ahead, Instant now);
   void ask() { stage_ = Stage::kAsking; }
-  // Its turn has been granted, so no keep-alive names it again.
+  // Its offer has been granted, so no keep-alive names it again.
   using Occupant::leave_seat;
 
   [[nodiscard]] Stage stage() const { return stage_; }
   [[nodiscard]] leases::Handle handle() const override { return handle_; }
 
  protected:
-  // A lone place, which `client`'s keep-alives keep.
-  Waiter(Client& client, leases::Handle place);
+  // A lone waiter, whom `client`'s keep-alives keep.
+  Waiter(Client& client, leases::Handle waiter);
   // The gang of that lease. It has no seat, so its owner sends a Confirm after each pause too.
   Waiter(Client& client, leases::Token lease);
   ~Waiter() = default;
@@ -56,7 +56,7 @@ class Waiter : private Occupant {
   Duration poll_interval_;
   Stage stage_ = Stage::kAsking;
   Timer told_;
-  TurnNotices::Subscription subscription_;
+  OfferNotices::Subscription subscription_;
 };
 
 }  // namespace tidelock::client

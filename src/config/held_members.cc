@@ -10,7 +10,7 @@
 namespace tidelock::config {
 namespace {
 
-bool is_taken(const nopaxos::Seat& seat) { return !seat.address.empty(); }
+bool is_taken(const nopaxos::MemberEntry& entry) { return !entry.address.empty(); }
 
 // A file that is newer than `doubted` has the last word on the servers that it lists.
 void keep_removals(const nopaxos::MemberList& doubted, const Config& file, HeldMembers& held) {
@@ -27,11 +27,11 @@ void keep_removals(const nopaxos::MemberList& doubted, const Config& file, HeldM
     held.removed.push_back(fmt::format("proxy {}", index));
   }
   for (std::size_t index = 0; index < nopaxos::kMaxSequencers && !file_is_newer; ++index) {
-    nopaxos::Seat& seat = list.sequencers[index];
+    nopaxos::MemberEntry& entry = list.sequencers[index];
     // Two logs may each have removed one of the last two.
     const bool is_last = std::ranges::count_if(list.sequencers, is_taken) == 1;
-    if (!is_taken(seat) || is_taken(doubted.sequencers[index]) || is_last) continue;
-    seat = doubted.sequencers[index];
+    if (!is_taken(entry) || is_taken(doubted.sequencers[index]) || is_last) continue;
+    entry = doubted.sequencers[index];
     held.removed.push_back(fmt::format("sequencer {}", index));
   }
   record.store_in(list);
@@ -39,17 +39,17 @@ void keep_removals(const nopaxos::MemberList& doubted, const Config& file, HeldM
 
 }  // namespace
 
-HeldMembers hold_members(nopaxos::MemberList saved,
+HeldMembers hold_members(nopaxos::MemberList committed,
                          std::span<const nopaxos::ClusterConfig> possible, const Config& file) {
-  // A command writes a version to its file only once that change is saved.
+  // A command writes a version to its file only once that change is committed.
   for (const nopaxos::ClusterConfig& config : possible) {
     const nopaxos::MembersVersion version = config.members.version();
-    const bool is_saved = &config == &possible.front() || version == file.members_version;
-    if (is_saved && version > saved.version()) saved = config.members;
+    const bool is_committed = &config == &possible.front() || version == file.members_version;
+    if (is_committed && version > committed.version()) committed = config.members;
   }
-  HeldMembers held{seed_members(saved, file)};
+  HeldMembers held{seed_members(committed, file)};
   for (const nopaxos::ClusterConfig& config : possible) {
-    if (config.members.version() > saved.version()) keep_removals(config.members, file, held);
+    if (config.members.version() > committed.version()) keep_removals(config.members, file, held);
   }
   return held;
 }

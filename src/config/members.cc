@@ -16,17 +16,17 @@ net::HostPort address_or_none(const Bytes& text) {
 }
 
 template <class Server>
-void take_seats(std::vector<Server>& servers, const auto& seats, auto make) {
-  servers.resize(seats.size());
-  for (std::size_t place = 0; place < seats.size(); ++place) {
-    const nopaxos::Seat& seat = seats[place];
-    if (!seat.address.empty() && !servers[place].vacant() && servers[place].id == seat.id) {
-      if (servers[place].zone.empty()) servers[place].zone = seat.zone;
+void take_entries(std::vector<Server>& servers, const auto& entries, auto make) {
+  servers.resize(entries.size());
+  for (std::size_t place = 0; place < entries.size(); ++place) {
+    const nopaxos::MemberEntry& entry = entries[place];
+    if (!entry.address.empty() && !servers[place].vacant() && servers[place].id == entry.id) {
+      if (servers[place].zone.empty()) servers[place].zone = entry.zone;
       continue;
     }
-    servers[place] = make(seat, servers[place]);
-    servers[place].id = seat.id;
-    if (!seat.zone.empty()) servers[place].zone = seat.zone;
+    servers[place] = make(entry, servers[place]);
+    servers[place].id = entry.id;
+    if (!entry.zone.empty()) servers[place].zone = entry.zone;
   }
 }
 
@@ -46,10 +46,10 @@ void name_data_directories(Config& config) {
   }
 }
 
-// Every file has the founders, so nothing logs their moves. Their seats follow the file instead.
-void seed_seats(auto& logged, const auto& listed) {
-  const auto is_founder = [](const nopaxos::Seat& seat) {
-    return seat.id == nopaxos::MemberId{} && !seat.address.empty();
+// Every file has the founders, so nothing logs their moves. Their entries follow the file instead.
+void seed_entries(auto& logged, const auto& listed) {
+  const auto is_founder = [](const nopaxos::MemberEntry& entry) {
+    return entry.id == nopaxos::MemberId{} && !entry.address.empty();
   };
   for (std::size_t place = 0; place < logged.size(); ++place) {
     if (logged[place].zone.empty()) logged[place].zone = listed[place].zone;
@@ -90,8 +90,8 @@ nopaxos::MemberList seed_members(nopaxos::MemberList logged, const Config& confi
     logged.sequencers = listed.sequencers;
     logged.removed_proxies &= ~proxy_bits(config);
   }
-  seed_seats(logged.replicas, listed.replicas);
-  seed_seats(logged.sequencers, listed.sequencers);
+  seed_entries(logged.replicas, listed.replicas);
+  seed_entries(logged.sequencers, listed.sequencers);
   logged.proxies |= proxy_bits(config) & ~logged.removed_proxies;
   logged.made_in = {};
   record.store_in(logged);
@@ -101,22 +101,24 @@ nopaxos::MemberList seed_members(nopaxos::MemberList logged, const Config& confi
 Config with_members(Config config, const nopaxos::MemberList& list) {
   if (list.version() <= config.members_version) return config;
   const nopaxos::MembersVersion file = std::exchange(config.members_version, list.version());
-  take_seats(config.replicas, list.replicas, [&](const nopaxos::Seat& seat, const Replica& before) {
-    const net::HostPort address = address_or_none(seat.address);
-    for (const Spare& spare : config.spares) {
-      if (spare.machine.address == address) return spare.machine;
-    }
-    return address == before.address ? before : Replica{address};
-  });
+  take_entries(config.replicas, list.replicas,
+               [&](const nopaxos::MemberEntry& entry, const Replica& before) {
+                 const net::HostPort address = address_or_none(entry.address);
+                 for (const Spare& spare : config.spares) {
+                   if (spare.machine.address == address) return spare.machine;
+                 }
+                 return address == before.address ? before : Replica{address};
+               });
   for (std::size_t index = 0; index < config.sequencers.size(); ++index) {
-    const nopaxos::Seat& seat = list.sequencers[index];
-    if (seat.address.empty() || seat.id != config.sequencers[index].id) {
+    const nopaxos::MemberEntry& entry = list.sequencers[index];
+    if (entry.address.empty() || entry.id != config.sequencers[index].id) {
       remove_sequencer(config, index);
     }
   }
-  take_seats(config.sequencers, list.sequencers, [](const nopaxos::Seat& seat, const Sequencer&) {
-    return Sequencer{address_or_none(seat.client_address), address_or_none(seat.address)};
-  });
+  take_entries(
+      config.sequencers, list.sequencers, [](const nopaxos::MemberEntry& entry, const Sequencer&) {
+        return Sequencer{address_or_none(entry.client_address), address_or_none(entry.address)};
+      });
   const ProxyRecord record(list);
   for (std::size_t index = 0; index < config.proxies.size(); ++index) {
     Proxy& proxy = config.proxies[index];
@@ -125,6 +127,16 @@ Config with_members(Config config, const nopaxos::MemberList& list) {
     }
   }
   count_members(config);
+  return config;
+}
+
+Config with_moves(Config config, const std::vector<Move>& moves) {
+  for (const auto& [index, id, address] : moves) {
+    if (index >= config.replicas.size()) continue;
+    Replica& replica = config.replicas[index];
+    if (!replica.vacant() && replica.id == id) replica.address = address;
+  }
+  if (!moves.empty()) introduce_peers(config);
   return config;
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "api/records.h"
-#include "leases/failures.h"
+#include "leases/operations/failures.h"
 
 namespace tidelock::etcd {
 namespace {

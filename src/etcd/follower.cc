@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kShortestPoll = 1ms;
 constexpr Duration kLongestPoll = 10ms;
 // For the answers to the front's own commits, which overtake each other.
-constexpr Duration kGapPatience = 500us;
+constexpr Duration kGapTimeout = 500us;
 constexpr std::size_t kMostFetches = 16;
 
 const KeyRange& all_keys() {
@@ -96,7 +96,7 @@ Instant Follower::fill_gap(Instant now) {
   if (reached >= space_.revision || fetching_ > 0) return kNever;
   if (reached >= gap_end_) {
     gap_end_ = space_.revision;
-    fill_at_ = cluster_.is_writing() ? now + kGapPatience : now;
+    fill_at_ = cluster_.is_writing() ? now + kGapTimeout : now;
   }
   if (now < fill_at_) return fill_at_;
   reached < space_.floor ? load() : fetch(reached, space_.revision);

@@ -7,7 +7,7 @@
 #include "base/error.h"
 #include "etcd/json_rpc.h"
 #include "etcd/services.h"
-#include "leases/record_validation.h"
+#include "leases/admission/record_validation.h"
 
 namespace tidelock::etcd {
 namespace {

@@ -25,11 +25,13 @@ void announce(Call& call, const Version& leader, Revision revision) {
   call.answer(std::move(response), revision);
 }
 
+// With no lease the key keeps its own, or it would outlive its contender for ever.
 void add_put(pb::TxnRequest& txn, const Bytes& key, const Bytes& value, std::int64_t lease) {
   pb::PutRequest& put = *txn.add_success()->mutable_request_put();
   put.set_key(key);
   put.set_value(value);
   put.set_lease(lease);
+  put.set_ignore_lease(lease == 0);
 }
 
 void add_delete(pb::TxnRequest& txn, const Bytes& key) {
@@ -80,7 +82,8 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
   }
 
  private:
-  // No other call has put the key since, and either none had before, or it is not first in line.
+  // No other call has put the key since, and either none had before, or it is not first in the wait
+  // queue.
   void withdraw() {
     const Version* own = core_.mirror().find(key_, core_.mirror().revision());
     if (own == nullptr || own->revision != joined_) return;
@@ -172,9 +175,15 @@ class Observer final : public Session,
         call_(std::move(call)),
         contenders_(contenders) {}
 
+  // A leader leads while its key lasts. To search at each change would take a front seconds when
+  // a thousand contenders that also observe join together.
   void look_at(Revision revision) {
-    const Version* leader = leader_at(core_.mirror(), contenders_, revision);
+    const Version* leader = core_.mirror().find(announced_.second, revision);
+    if (leader == nullptr || leader->created != leads_since_) {
+      leader = leader_at(core_.mirror(), contenders_, revision);
+    }
     if (leader == nullptr) return;
+    leads_since_ = leader->created;
     const std::pair seen(leader->revision, Bytes(leader->key->text()));
     if (std::exchange(announced_, seen) != seen) announce(*call_, *leader, revision);
   }
@@ -194,6 +203,7 @@ class Observer final : public Session,
   CallPointer call_;
   KeyRange contenders_;
   std::pair<Revision, Bytes> announced_;
+  Revision leads_since_;  // When the announced key was created.
 };
 
 // Its operations run only while that leader's key is there.

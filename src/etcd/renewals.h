@@ -9,7 +9,7 @@
 namespace tidelock::etcd {
 
 // The keep-alives of all streams. One batch is out at a time, so each stream's answers keep their
-// order. A keep-alive is answered only once its renewal is saved.
+// order. A keep-alive is answered only once its renewal is committed.
 class Renewals {
  public:
   explicit Renewals(Cluster& cluster) : cluster_(cluster) {}

@@ -37,7 +37,7 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
     if (only_reads(txn_)) return answer_now();
     Evaluation evaluation(mirror_, present(), txn_, nullptr);
     if (evaluation.error == nullptr && !evaluation.changes.empty()) {
-      return commit(std::move(evaluation.plan));
+      return commit(std::move(evaluation.plan), is_fresh);
     }
     is_fresh ? answer_now() : follower_.barrier(plan_afresh());
   }
@@ -49,7 +49,7 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
     on_end_(evaluation.error, response);
   }
 
-  void commit(leases::Commit plan) {
+  void commit(leases::Commit plan, bool is_fresh) {
     past_ = mirror_.pin();
     auto send = [plan = std::move(plan), upload = cluster_.random()](auto port, const Bytes& space,
                                                                      Instant now, auto on_reply) {
@@ -60,10 +60,15 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
       }
       client::commit(std::move(port), std::move(request), now, std::move(on_reply));
     };
-    cluster_.write(std::move(send), std::bind_front(&Transaction::on_reply, shared_from_this()));
+    cluster_.write(std::move(send),
+                   std::bind_front(&Transaction::on_reply, shared_from_this(), is_fresh));
   }
 
-  void on_reply(const client::Reply& reply) {
+  void on_reply(bool was_fresh, const client::Reply& reply) {
+    // A plan that is past a limit is refused before its guards are checked.
+    if (!was_fresh && reply.failed_as(leases::Failed::Reason::kInvalid)) {
+      return follower_.barrier(plan_afresh());
+    }
     if (const auto* done = reply.as<leases::Committed>()) {
       return follower_.reach(done->before,
                              std::bind_front(&Transaction::conclude, shared_from_this(), *done));

@@ -6,7 +6,7 @@
 
 #include "frontend/flow.h"
 #include "frontend/stats.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "nopaxos/flow_settings.h"
 
 namespace tidelock::frontend {

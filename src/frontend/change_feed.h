@@ -11,14 +11,14 @@
 #include <optional>
 #include <vector>
 
-#include "leases/puller.h"
+#include "leases/streams/puller.h"
 
 namespace tidelock::frontend {
 
 struct Watcher;
 
-// Follows the saved changes once for all of a frontend's watchers, and keeps the last few seconds
-// of them, filed by the prefixes that are watched. It does nothing while no prefix is.
+// Follows the committed changes once for all of a frontend's watchers, and keeps the last few
+// seconds of them, filed by the prefixes that are watched. It does nothing while no prefix is.
 class ChangeFeed {
  public:
   // The first few bytes of some watched prefixes. The follower sends only such names' changes.
@@ -64,7 +64,7 @@ class ChangeFeed {
   // Of a state at or after position().
   [[nodiscard]] leases::RightsDigest rights() const { return rights_; }
   [[nodiscard]] Instant moved_at() const { return moved_at_; }  // Or caught up, or began.
-  [[nodiscard]] Duration patience() const { return puller_.patience(); }
+  [[nodiscard]] Duration timeout() const { return puller_.timeout(); }
 
  private:
   struct Block {

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "frontend/call.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::frontend {
 

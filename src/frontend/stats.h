@@ -7,7 +7,7 @@
 
 #include "frontend/call.h"
 #include "frontend/latencies.h"
-#include "leases/principal.h"
+#include "leases/operations/principal.h"
 
 namespace tidelock::frontend {
 

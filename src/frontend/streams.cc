@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "leases/validation.h"
+#include "leases/admission/validation.h"
 
 namespace tidelock::frontend {
 namespace {
@@ -119,7 +119,7 @@ void Streams::catch_up(Watcher& watcher, const Pull& pull, Instant now) {
     backfill_.join({watcher.key, Bytes(prefix), watcher.after});
   } else if (pass_on(caller, pull, now)) {
     // A new pull makes the answer to this one useless, so a crowd outwaits the follower's queue.
-    wait = 2 * kPushPeriod + feed_.patience() + pause() / 16;
+    wait = 2 * kPushPeriod + feed_.timeout() + pause() / 16;
   }
   send(caller.connection, {.id = pull.id, .wait = std::chrono::ceil<Millis>(wait)});
 }

@@ -1,7 +1,7 @@
 #include "client/handles.h"
 #include "gateway/calls.h"
 #include "gateway/responses.h"
-#include "leases/relay.h"
+#include "leases/operations/relay.h"
 #include "net/clock.h"
 #include "wire/codec.h"
 
@@ -9,8 +9,8 @@ namespace tidelock::gateway {
 namespace {
 
 // The cluster records one result for a key, whichever write comes first with it. So a release of
-// nothing under that key either bars the request for good, or brings back what it has won. A place
-// in line is then left under the key too, which no attempt's Confirm can follow.
+// nothing under that key either bars the request for good, or brings back what it has won. A waiter
+// is then released under the key too, which no attempt's Confirm can follow.
 class CancelCall : public std::enable_shared_from_this<CancelCall> {
  public:
   CancelCall(Upstream& upstream, Caller caller, leases::Relay write, Idempotency idempotency)
@@ -34,9 +34,11 @@ class CancelCall : public std::enable_shared_from_this<CancelCall> {
     client->write(operation, now, http::contained(caller_.exchange, on_reply));
   }
 
-  void leave(leases::Handle place, Instant now) {
-    send(leases::Relay{leases::Release{place}, idempotency_.key(), {}, write_.host}, now,
-         [this, place](const leases::Result& result, Instant at) { on_record(result, place, at); });
+  void leave(leases::Handle waiter, Instant now) {
+    send(leases::Relay{leases::Release{waiter}, idempotency_.key(), {}, write_.host}, now,
+         [this, waiter](const leases::Result& result, Instant at) {
+           on_record(result, waiter, at);
+         });
   }
 
   void on_record(const leases::Result& answer, leases::Handle left, Instant now) {

@@ -9,7 +9,7 @@
 
 #include "api/translate.h"
 #include "gateway/refusal.h"
-#include "leases/validation.h"
+#include "leases/admission/validation.h"
 
 namespace tidelock::gateway {
 

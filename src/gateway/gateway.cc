@@ -4,7 +4,7 @@
 #include "gateway/calls.h"
 #include "gateway/requests.h"
 #include "gateway/responses.h"
-#include "leases/traits.h"
+#include "leases/admission/traits.h"
 #include "net/clock.h"
 
 namespace tidelock::gateway {
@@ -14,7 +14,7 @@ constexpr std::string_view kOpenApi =
 #include "openapi.yaml.inc"
     ;
 
-constexpr Duration kReadinessPatience = 500ms;
+constexpr Duration kReadinessTimeout = 500ms;
 
 class Router final : public http::Handler {
  public:
@@ -25,8 +25,7 @@ class Router final : public http::Handler {
   void handle(std::shared_ptr<http::Exchange> exchange) override {
     const http::Request& request = exchange->request();
     if (request.path == "/healthz") return exchange->respond({.body = "ok\n"});
-    if (request.path == "/readyz")
-      return check_readiness(exchange, net::now() + kReadinessPatience);
+    if (request.path == "/readyz") return check_readiness(exchange, net::now() + kReadinessTimeout);
     if (request.path == "/openapi.yaml") {
       return exchange->respond({.body = std::string(kOpenApi)});
     }

@@ -3,7 +3,7 @@
 #include <chrono>
 #include <string_view>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "seal/crypto.h"
 
 namespace tidelock::gateway {

@@ -55,9 +55,9 @@ void PooledClient::list(const leases::List& list, Instant now, client::ReplyHand
   ranges_.list(list, now, counted(now, std::move(on_reply)));
 }
 
-void PooledClient::next(leases::ReadRange range, const client::RangeReader::Patience& patience,
+void PooledClient::next(leases::ReadRange range, const client::RangeReader::Timeout& timeout,
                         Instant now, client::ReplyHandler on_reply) {
-  ranges_.next(std::move(range), patience, now, std::move(on_reply));
+  ranges_.next(std::move(range), timeout, now, std::move(on_reply));
   due_.set(now);
 }
 

@@ -36,7 +36,7 @@ class PooledClient final : private client::Link {
   void read(leases::Request request, Instant now, client::ReplyHandler on_reply);
   void list(const leases::List& list, Instant now, client::ReplyHandler on_reply);
   // As RangeReader::next(). It does not count as load.
-  void next(leases::ReadRange range, const client::RangeReader::Patience& patience, Instant now,
+  void next(leases::ReadRange range, const client::RangeReader::Timeout& timeout, Instant now,
             client::ReplyHandler on_reply);
   void enrol(Instant now);
   [[nodiscard]] Refusal explain(const client::Reply& reply) const;  // For one that is not done.

@@ -20,11 +20,11 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   }
 
   void read(Instant now) {
-    const client::RangeReader::Patience patience{
+    const client::RangeReader::Timeout timeout{
         .until = has_begun_ ? now + kProgressInterval : now,
         .ends_with_read = !has_begun_,
         .not_before = holders_ ? leases::revision_at(changes_.after) : leases::Revision{}};
-    client_.next(has_begun_ ? holders_.value_or(changes_) : changes_, patience, now,
+    client_.next(has_begun_ ? holders_.value_or(changes_) : changes_, timeout, now,
                  http::contained(caller_.exchange,
                                  std::bind_front(&WatchStream::on_reply, shared_from_this())));
   }
@@ -105,8 +105,9 @@ void serve_read(Upstream& upstream, const Caller& caller, const leases::Request&
   const bool of_waiters = inspect != nullptr && inspect->only_waiters;
   const auto respond =
       http::contained(caller.exchange, [caller, &client, of_waiters](const client::Reply& reply) {
-        const auto* line = of_waiters ? reply.as<leases::Inspected>() : nullptr;
-        caller.exchange->respond(line ? waiters_response(*line) : response_to_read(client, reply));
+        const auto* wait_queue = of_waiters ? reply.as<leases::Inspected>() : nullptr;
+        caller.exchange->respond(wait_queue ? waiters_response(*wait_queue)
+                                            : response_to_read(client, reply));
       });
   const auto* list = std::get_if<leases::List>(&request);
   list != nullptr ? client.list(*list, now, respond) : client.read(request, now, respond);

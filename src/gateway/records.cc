@@ -1,7 +1,7 @@
 // Carries the client's calls on records for HTTP requests.
 #include "gateway/calls.h"
 #include "gateway/responses.h"
-#include "leases/relay.h"
+#include "leases/operations/relay.h"
 #include "net/clock.h"
 #include "wire/codec.h"
 

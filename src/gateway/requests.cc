@@ -5,9 +5,9 @@
 
 #include "gateway/fields.h"
 #include "gateway/record_requests.h"
-#include "leases/relay.h"
-#include "leases/streams.h"
-#include "leases/validation.h"
+#include "leases/admission/validation.h"
+#include "leases/operations/relay.h"
+#include "leases/streams/streams.h"
 
 namespace tidelock::gateway {
 namespace {
@@ -50,7 +50,8 @@ constexpr auto kWrites = std::to_array<Route<Posted>>({
      [](Fields& in) -> Posted {
        return leases::Revoke{in.text("name"), in.victim()};
      }},
-    {"/v1/revoke-waiters", [](Fields& in) -> Posted { return leases::ClearLine{in.text("name")}; }},
+    {"/v1/revoke-waiters",
+     [](Fields& in) -> Posted { return leases::ClearWaitQueue{in.text("name")}; }},
     {"/v1/hand-off", [](Fields& in) -> Posted { return leases::HandOff{in.handle("handle")}; }},
     {"/v1/adopt", [](Fields& in) -> Posted { return in.adoption(); }},
     {"/v1/set-value",

@@ -5,7 +5,7 @@
 
 #include "client/gang_call.h"
 #include "http/message.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::gateway {
 

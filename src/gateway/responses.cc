@@ -8,8 +8,8 @@
 #include "api/ranges.h"
 #include "api/translate.h"
 #include "client/holding.h"
-#include "leases/causes.h"
-#include "leases/events.h"
+#include "leases/operations/causes.h"
+#include "leases/operations/events.h"
 
 namespace tidelock::gateway {
 namespace {
@@ -95,7 +95,7 @@ struct Responder {
 
   // `waited` is by the gateway's clock, so it loses the same share to drift as the TTL does.
   [[nodiscard]] Json timed(Json json, Millis ttl) const {
-    const Duration safe_for = client::believe_until({}, waited + ttl).time_since_epoch();
+    const Duration safe_for = client::validity_end({}, waited + ttl).time_since_epoch();
     json["ttl_ms"] = ttl.count();
     json["safe_for_ms"] = std::chrono::floor<Millis>(safe_for).count();
     return json;
@@ -142,7 +142,7 @@ struct Responder {
     return json_response(
         {{"holders", revoked.holders}, {"remaining_ms", revoked.remaining.count()}});
   }
-  http::Response operator()(const leases::LineCleared& cleared) const {
+  http::Response operator()(const leases::WaitQueueCleared& cleared) const {
     return json_response({{"removed", cleared.removed}, {"left", cleared.left}});
   }
   http::Response operator()(const leases::Inspected& inspected) const {

@@ -7,7 +7,7 @@
 #include "base/time.h"
 #include "client/record_calls.h"
 #include "gateway/refusal.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "tidelock/watch.h"
 
 namespace tidelock::gateway {

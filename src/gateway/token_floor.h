@@ -5,15 +5,15 @@
 #include <memory>
 #include <mutex>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "seal/role_keys.h"
 
 namespace tidelock::gateway {
 
 // The highest token that any caller of this process was issued, through any thread and as any
 // principal. Tokens only grow, so a later grant at or below it shows that the cluster has lost
-// saved writes. Asking again drives the tokens past the floor, so no grant counts while that loss
-// lasts.
+// committed writes. Asking again drives the tokens past the floor, so no grant counts while that
+// loss lasts.
 class TokenFloor {
  public:
   [[nodiscard]] leases::Token highest() const { return highest_; }

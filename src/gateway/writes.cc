@@ -2,11 +2,11 @@
 
 #include "client/handles.h"
 #include "gateway/calls.h"
-#include "gateway/place.h"
+#include "gateway/queued_waiter.h"
 #include "gateway/responses.h"
-#include "leases/failures.h"
-#include "leases/relay.h"
-#include "leases/traits.h"
+#include "leases/admission/traits.h"
+#include "leases/operations/failures.h"
+#include "leases/operations/relay.h"
 #include "net/clock.h"
 #include "wire/codec.h"
 
@@ -17,9 +17,9 @@ namespace {
 constexpr Duration kConfirmInterval = 10s;
 constexpr Duration kQuarantinePollGap = 1s;
 
-// One write or, for an acquire that waits, the writes that join the line, poll and leave it. Only
-// one of those is out at a time. Nothing is sent after the answer, so no lease is ever renewed but
-// at its holder's request.
+// One write or, for an acquire that waits, the writes that join the wait queue, poll and leave it.
+// Only one of those is out at a time. Nothing is sent after the answer, so no lease is ever renewed
+// but at its holder's request.
 class WriteCall : public std::enable_shared_from_this<WriteCall> {
  public:
   WriteCall(Upstream& upstream, Caller caller, leases::Relay write,
@@ -46,7 +46,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   }
 
   void ask(Instant now) {
-    place_.reset();
+    waiter_.reset();
     idempotency_ ? idempotency_->derive_secrets(operation_, idempotency_->key().salt)
                  : draw_secrets(operation_);
     send(operation_, now);
@@ -84,7 +84,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     if (const auto* refused = reply.as<leases::KeyRefused>()) {
       return answer(response_for(refusal_for(*refused)));
     }
-    // The place has ended and the wait has not. See leases::Relay.
+    // It has left the wait queue, and the wait has not ended. See leases::Relay.
     if (reply.failed_as(leases::Failed::Reason::kGone)) return ask(reply.ended);
     if (const auto* failed = reply.as<leases::Failed>()) return refuse(refusal_for(*failed));
     const auto* recorded = reply.as<leases::Recorded>();
@@ -92,7 +92,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     if (!result) return refuse(unexpected_answer());
     replayed_ = recorded->replayed;
     if (replayed_) idempotency_->derive_secrets(operation_, recorded->salt);
-    if (replayed_ && recorded->salt != leases::kNoSalt) note_place();
+    if (replayed_ && recorded->salt != leases::kNoSalt) note_waiter();
     // Another attempt may have been granted the lease at any time since the caller's first send.
     on_result(client, *result, replayed_ ? Duration{} : waited);
   }
@@ -100,21 +100,22 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   void on_result(PooledClient& client, const leases::Result& result, Duration waited) {
     const client::Handles won = client::handles_won(leases::widen(operation_), result);
     if (const auto* queued = std::get_if<leases::Queued>(&result); queued && !won.empty()) {
-      if (!place_ || place_->handle() != won.front()) {
-        place_.emplace(upstream_, caller_, won.front(), replayed_ ? nullptr : &client);
+      if (!waiter_ || waiter_->handle() != won.front()) {
+        waiter_.emplace(upstream_, caller_, won.front(), replayed_ ? nullptr : &client);
       }
-      note_place();
+      note_waiter();
       has_waited_ = true;
       const Instant confirm_at = net::now() + (replayed_ ? 0s : kConfirmInterval);
-      return place_->sleep(queued->ahead, asked_at_, std::min(confirm_at, arrived_at_ + wait()),
-                           later([this, place = won.front()](Instant now) { poll(place, now); }));
+      return waiter_->sleep(
+          queued->ahead, asked_at_, std::min(confirm_at, arrived_at_ + wait()),
+          later([this, waiter = won.front()](Instant now) { poll(waiter, now); }));
     }
     if (const auto* failed = std::get_if<leases::Failed>(&result);
         failed != nullptr && wait() > 0s && leases::is_quarantined(*failed)) {
       return sit_out(*failed);
     }
     if (auto* preempt = std::get_if<leases::Preempt>(&operation_);
-        preempt != nullptr && is_refused_a_second_place(result) &&
+        preempt != nullptr && is_refused_a_second_waiter(result) &&
         preempt->victim != leases::kNoNewVictim) {
       preempt->victim = leases::kNoNewVictim;  // The one that it named has been replaced.
       return ask(net::now());
@@ -140,8 +141,8 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     answer(response_for(result, won, waited, client::names_won(some, result)));
   }
 
-  // This attempt or another has had a place in line, or may have.
-  void note_place() { may_have_revoked_ = std::holds_alternative<leases::Preempt>(operation_); }
+  // This attempt or another has been queued, or may have.
+  void note_waiter() { may_have_revoked_ = std::holds_alternative<leases::Preempt>(operation_); }
 
   void join_again() {
     if (auto* preempt = std::get_if<leases::Preempt>(&operation_)) {
@@ -184,31 +185,32 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     answer(response_for(stale_grant()));
   }
 
-  [[nodiscard]] bool is_refused_a_second_place(const leases::Result& result) const {
+  [[nodiscard]] bool is_refused_a_second_waiter(const leases::Result& result) const {
     return !idempotency_ && may_have_revoked_ && std::holds_alternative<leases::Busy>(result);
   }
 
   [[nodiscard]] bool ends_a_wait(const leases::Result& result) const {
     const auto* failed = std::get_if<leases::Failed>(&result);
-    return std::holds_alternative<leases::Released>(result) || is_refused_a_second_place(result) ||
+    return std::holds_alternative<leases::Released>(result) || is_refused_a_second_waiter(result) ||
            (failed != nullptr && failed->reason == leases::Failed::Reason::kGone);
   }
 
-  // A place that lapsed because the cluster did not hear from us has not ended the caller's wait.
-  // Nor does a cleared line end a preemption. With a key, the cluster decides for all attempts.
+  // A waiter that lapsed because the cluster did not hear from us has not ended the caller's wait.
+  // Nor does a cleared wait queue end a preemption. With a key, the cluster decides for all
+  // attempts.
   [[nodiscard]] bool may_join_again() const {
     const Instant now = net::now();
-    return !idempotency_ && place_ && (may_have_revoked_ || place_->may_have_lapsed(now)) &&
+    return !idempotency_ && waiter_ && (may_have_revoked_ || waiter_->may_have_lapsed(now)) &&
            now < arrived_at_ + wait();
   }
 
   // A caller with a key may come back for its place. Until then it is a silent waiter, whom the
-  // line skips.
-  void poll(leases::Handle place, Instant now) {
-    if (caller_.must_stop_waiting()) return idempotency_ ? void() : give_back(place);
-    if (now < arrived_at_ + wait()) return send(leases::Confirm{place}, now);
+  // wait queue skips.
+  void poll(leases::Handle waiter, Instant now) {
+    if (caller_.must_stop_waiting()) return idempotency_ ? void() : give_back(waiter);
+    if (now < arrived_at_ + wait()) return send(leases::Confirm{waiter}, now);
     condition_.reset();
-    send(leases::Release{place}, now);
+    send(leases::Release{waiter}, now);
   }
 
   void give_back(leases::Handle handle) {
@@ -220,7 +222,7 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   // Unless it has the key's recorded result, the gateway cannot speak for the other attempts.
   void refuse(Refusal refusal) {
     if (idempotency_ || may_have_revoked_) refusal.outcome = Outcome::kUnknown;
-    if (!idempotency_ && place_) give_back(place_->handle());
+    if (!idempotency_ && waiter_) give_back(waiter_->handle());
     replayed_ = false;
     answer(response_for(refusal));
   }
@@ -241,9 +243,9 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
   leases::ClientId identity_;  // That the latest result was given to.
   Instant asked_at_;           // When the write with the latest result was first sent.
   bool replayed_ = false;      // The latest result is that of another attempt.
-  bool has_waited_ = false;    // In line, or for the end of the quarantine.
+  bool has_waited_ = false;    // In the wait queue, or for the end of the quarantine.
   bool may_have_revoked_ = false;
-  std::optional<Place> place_;
+  std::optional<QueuedWaiter> waiter_;
 };
 
 }  // namespace

@@ -22,11 +22,11 @@ constexpr Duration kUnusedAfter = 1s;
 
 // It lives for as long as an operation on its transport, or the handler, holds it.
 class Connection final : public Exchange,
-                         public Roster::Seat,
+                         public Roster::Entry,
                          public std::enable_shared_from_this<Connection> {
  public:
   Connection(Socket socket, Bytes host, Surroundings around)
-      : Seat(std::move(host)), around_(around), transport_(std::move(socket)) {
+      : Entry(std::move(host)), around_(around), transport_(std::move(socket)) {
     around_.roster.add(*this);
     ErrorCode error;
     const asio::ip::address address = transport_.socket().remote_endpoint(error).address();

@@ -35,7 +35,7 @@ nghttp2_nv field(std::string_view name, std::string_view value) {
 }
 
 // It lives for as long as an operation on its transport holds it.
-class GrpcConnection final : public Roster::Seat,
+class GrpcConnection final : public Roster::Entry,
                              public std::enable_shared_from_this<GrpcConnection> {
  public:
   GrpcConnection(std::shared_ptr<Transport> transport, Bytes host, Surroundings around);
@@ -186,7 +186,7 @@ class GrpcConnection final : public Roster::Seat,
 
 GrpcConnection::GrpcConnection(std::shared_ptr<Transport> transport, Bytes host,
                                Surroundings around)
-    : Seat(std::move(host)), around_(around), transport_(std::move(transport)) {
+    : Entry(std::move(host)), around_(around), transport_(std::move(transport)) {
   static nghttp2_session_callbacks* const handlers = callbacks();
   nghttp2_option* option = nullptr;
   check(::nghttp2_option_new(&option) == 0, "there is memory for a connection");

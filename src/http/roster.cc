@@ -17,69 +17,69 @@ Roster::Roster(std::size_t capacity)
 
 std::size_t Roster::Host::size() const {
   std::size_t size = 0;
-  for (const Seats& seats : by_rank) size += seats.size();
+  for (const Entries& entries : by_rank) size += entries.size();
   return size;
 }
 
-void Roster::add(Seat& seat) {
+void Roster::add(Entry& entry) {
   if (size_ >= capacity_) displace_one();
-  Host& host = hosts_[seat.host_];
+  Host& host = hosts_[entry.host_];
   by_size_.erase({host.size(), &host});
-  host.of(Rank::kNew).push_back(seat);
+  host.of(Rank::kNew).push_back(entry);
   by_size_.emplace(host.size(), &host);
   ++size_;
 }
 
-bool Roster::reserve(Seat& seat, std::shared_ptr<Party> party, Work work) {
-  if (!seat.is_linked()) return false;
-  if (seat.rank_ == Rank::kBusy) return true;
+bool Roster::reserve(Entry& entry, std::shared_ptr<Party> party, Work work) {
+  if (!entry.is_linked()) return false;
+  if (entry.rank_ == Rank::kBusy) return true;
   const bool uses_reserve = work == Work::kUpkeep && !any_requests_.has_room_for(*party) &&
                             upkeep_only_.has_room_for(*party);
   Budget& budget = uses_reserve ? upkeep_only_ : any_requests_;
   if (!budget.make_room_for(*party)) return false;
-  move(seat, Rank::kBusy);
+  move(entry, Rank::kBusy);
   std::function<void()> give_way;
-  if (work == Work::kNew) give_way = [this, &seat] { displace(seat); };
-  seat.place_.emplace(budget, std::move(party), std::move(give_way));
+  if (work == Work::kNew) give_way = [this, &entry] { displace(entry); };
+  entry.place_.emplace(budget, std::move(party), std::move(give_way));
   return true;
 }
 
 // A draining thread reads the count, so it must not dip between two unfinished ranks.
-void Roster::set_rank(Seat& seat, Rank rank) {
-  seat.place_.reset();
+void Roster::set_rank(Entry& entry, Rank rank) {
+  entry.place_.reset();
   if (rank >= Rank::kAnswering) ++unfinished_;
-  if (std::exchange(seat.rank_, rank) >= Rank::kAnswering) --unfinished_;
+  if (std::exchange(entry.rank_, rank) >= Rank::kAnswering) --unfinished_;
 }
 
-void Roster::move(Seat& seat, Rank rank) {
-  if (!seat.is_linked()) return;
-  Host& host = hosts_.at(seat.host_);
-  host.of(rank).splice(host.of(rank).end(), host.of(seat.rank_), Seats::s_iterator_to(seat));
-  set_rank(seat, rank);
+void Roster::move(Entry& entry, Rank rank) {
+  if (!entry.is_linked()) return;
+  Host& host = hosts_.at(entry.host_);
+  host.of(rank).splice(host.of(rank).end(), host.of(entry.rank_), Entries::s_iterator_to(entry));
+  set_rank(entry, rank);
 }
 
-void Roster::remove(Seat& seat) {
-  if (!seat.is_linked()) return;
-  Host& host = hosts_.at(seat.host_);
+void Roster::remove(Entry& entry) {
+  if (!entry.is_linked()) return;
+  Host& host = hosts_.at(entry.host_);
   by_size_.erase({host.size(), &host});
-  host.of(seat.rank_).erase(Seats::s_iterator_to(seat));
+  host.of(entry.rank_).erase(Entries::s_iterator_to(entry));
   --size_;
-  set_rank(seat, Rank::kNew);
+  set_rank(entry, Rank::kNew);
   if (host.size() > 0) {
     by_size_.emplace(host.size(), &host);
   } else {
-    hosts_.erase(seat.host_);
+    hosts_.erase(entry.host_);
   }
 }
 
-void Roster::displace(Seat& seat) {
-  remove(seat);
-  seat.close();
+void Roster::displace(Entry& entry) {
+  remove(entry);
+  entry.close();
 }
 
-Roster::Seat* Roster::find_unused() {
+Roster::Entry* Roster::find_unused() {
   for (const auto& [size, host] : by_size_) {
-    Seats& served = host->of(Rank::kServed);
+    Entries& served = host->of(Rank::kServed);
     if (!served.empty() && served.front().is_unused()) return &served.front();
   }
   return nullptr;
@@ -92,7 +92,7 @@ void Roster::displace_one() {
   for (const auto& [size, host] : by_size_) {
     for (const Rank rank : {Rank::kNew, Rank::kServed, Rank::kAnswering}) {
       if (host->of(rank).empty()) continue;
-      Seat* unused = rank == Rank::kAnswering ? find_unused() : nullptr;
+      Entry* unused = rank == Rank::kAnswering ? find_unused() : nullptr;
       return displace(unused != nullptr ? *unused : host->of(rank).front());
     }
   }
@@ -100,9 +100,9 @@ void Roster::displace_one() {
 
 void Roster::time_out(Instant now) {
   for (auto& [address, host] : hosts_) {
-    for (Seats& seats : host.by_rank) {
-      for (Seat& seat : seats) {
-        if (seat.deadline_ <= now) seat.time_out();
+    for (Entries& entries : host.by_rank) {
+      for (Entry& entry : entries) {
+        if (entry.deadline_ <= now) entry.time_out();
       }
     }
   }

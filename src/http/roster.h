@@ -24,12 +24,12 @@ class Roster {
   // In the order in which they are displaced. Only its Budget displaces a busy connection.
   enum class Rank : std::uint8_t { kNew, kServed, kAnswering, kBusy };
 
-  class Seat : public boost::intrusive::list_base_hook<> {
+  class Entry : public boost::intrusive::list_base_hook<> {
    public:
-    explicit Seat(Bytes host) : host_(std::move(host)) {}
-    virtual ~Seat() = default;
+    explicit Entry(Bytes host) : host_(std::move(host)) {}
+    virtual ~Entry() = default;
 
-    virtual void close() = 0;     // It may not destroy the seat before it returns,
+    virtual void close() = 0;     // It may not destroy the entry before it returns,
     virtual void time_out() = 0;  // and this may not move or remove it either.
     // Whether it awaits a request, and has for so long that none is likely to be on its way.
     [[nodiscard]] virtual bool is_unused() const = 0;
@@ -48,14 +48,14 @@ class Roster {
 
   explicit Roster(std::size_t capacity);
 
-  void add(Seat& seat);
-  [[nodiscard]] bool reserve(Seat& seat, std::shared_ptr<Party> party,
+  void add(Entry& entry);
+  [[nodiscard]] bool reserve(Entry& entry, std::shared_ptr<Party> party,
                              Work work);  // Makes it busy.
   // A response that is being written takes nothing from a share, but a drain waits for it.
-  void mark_answering(Seat& seat) { move(seat, Rank::kAnswering); }
-  void mark_served(Seat& seat) { move(seat, Rank::kServed); }
-  void remove(Seat& seat);  // Unless it has been displaced.
-  void displace(Seat& seat);
+  void mark_answering(Entry& entry) { move(entry, Rank::kAnswering); }
+  void mark_served(Entry& entry) { move(entry, Rank::kServed); }
+  void remove(Entry& entry);  // Unless it has been displaced.
+  void displace(Entry& entry);
   void time_out(Instant now);
 
   [[nodiscard]] Budget& large_bodies() { return large_bodies_; }
@@ -66,25 +66,25 @@ class Roster {
   [[nodiscard]] bool is_idle() const { return unfinished_ == 0; }
 
  private:
-  using Seats = boost::intrusive::list<Seat>;
+  using Entries = boost::intrusive::list<Entry>;
   struct Host {
-    std::array<Seats, 4> by_rank;  // Each has its oldest first.
+    std::array<Entries, 4> by_rank;  // Each has its oldest first.
 
-    Seats& of(Rank rank) { return by_rank[static_cast<std::size_t>(rank)]; }
+    Entries& of(Rank rank) { return by_rank[static_cast<std::size_t>(rank)]; }
     [[nodiscard]] std::size_t size() const;
   };
 
-  void move(Seat& seat, Rank rank);
-  void set_rank(Seat& seat, Rank rank);
+  void move(Entry& entry, Rank rank);
+  void set_rank(Entry& entry, Rank rank);
   void displace_one();
-  [[nodiscard]] Seat* find_unused();
+  [[nodiscard]] Entry* find_unused();
 
   Budget any_requests_;
   Budget upkeep_only_;
   Budget large_bodies_;
   std::size_t capacity_;
   std::size_t size_ = 0;
-  std::atomic<std::size_t> unfinished_ = 0;  // Seats that are busy or answering.
+  std::atomic<std::size_t> unfinished_ = 0;  // Entries that are busy or answering.
   std::atomic<bool> draining_ = false;
   std::map<Bytes, Host> hosts_;
   std::set<std::pair<std::size_t, Host*>, std::greater<>> by_size_;

@@ -34,19 +34,21 @@ inline constexpr std::uint32_t kOwnGroups = 2;  // Of seats. Every client has ro
 inline constexpr std::uint32_t kLeasesPerExtraGroup = 128;
 
 // A waiter shows that it is alive by a KeepAlive or a Confirm, at least once a second. After
-// kWaiterSilence without one (and up to a second more) the line skips it, but keeps its place.
+// kWaiterSilence without one (and up to a second more) the wait queue skips it, but keeps its
+// place.
 inline constexpr Millis kWaiterSilence = 2s;
 inline constexpr Millis kShortestWaitersPause = 200ms;
 inline constexpr Millis kLongestWaitersPause = kWaiterSilence / 2;
-// About the quickest that a line moves. Those far back ask less, or a long line would be a flood.
+// About the quickest that a wait queue moves. Those far back ask less, or a long wait queue would
+// be a flood.
 inline constexpr Millis kTimePerWaiter = 2ms;
-// P8's 30 s, and a second for the next Confirm. A missed turn can skip a waiter almost at once.
-inline constexpr Millis kSkippedPlaceLasts = 31s;
-// A reserved place is skipped only after a silence as long as its TTL, or as this.
+// P8's 30 s, and a second for the next Confirm. A missed offer can skip a waiter almost at once.
+inline constexpr Millis kSkippedWaiterLasts = 31s;
+// A reserved waiter is skipped only after a silence as long as its TTL, or as this.
 inline constexpr Millis kLongestReservedSilence = 30s;
 
 // A gang that is not granted yet ends after this long without a request. Skipping it, as a lone
-// waiter is skipped, could put two gangs in a different order in two lines.
+// waiter is skipped, could put two gangs in a different order in two wait queues.
 inline constexpr Millis kGangSilence = kWaiterSilence + 1s;
 
 // For how long rivals must be heard before an overdue lease yields. Its principal may have another.
@@ -86,7 +88,7 @@ inline constexpr std::uint32_t kHighestCountLimit = 100'000'000;  // For each co
 struct Limits {
   Millis max_ttl = 10min;  // And so the wait after an accepted loss.
   Millis max_wait = 24h;
-  Millis confirm_within = 500ms;         // How long a waiter's turn lasts.
+  Millis confirm_within = 500ms;         // How long a waiter's offer lasts.
   Millis client_idle = 5min;             // A client that makes no write for this long is evicted.
   std::uint32_t max_leases = 3'000'000;  // Waiters and tickets count too.
   std::uint32_t max_waiters = 200'000;

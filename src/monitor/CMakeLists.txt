@@ -1,5 +1,6 @@
 find_package(nlohmann_json REQUIRED)
-tidelock_library(monitor tidelock_api tidelock_admin tidelock_http nlohmann_json::nlohmann_json)
+tidelock_library(monitor tidelock_api tidelock_admin tidelock_http tidelock_trail
+                 nlohmann_json::nlohmann_json)
 
 # The page is part of the program: each of its files becomes a string for site.cc to include.
 foreach(asset index.html page.css page.js charts.js)

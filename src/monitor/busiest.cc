@@ -6,7 +6,7 @@
 #include <map>
 #include <utility>
 
-#include "admin/host_text.h"
+#include "admin/status/host_text.h"
 
 namespace tidelock::monitor {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "admin/cluster_status.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::monitor {
 

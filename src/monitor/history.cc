@@ -105,7 +105,7 @@ void History::note_comings_and_goings(const ClusterStatus& status, WallTime at) 
 
 void History::note_failovers(const ClusterStatus& status, WallTime at) {
   const nopaxos::ReplicaStatus& leader = status.replicas[*status.leader()]->status;
-  const Reign now{leader.standing.last_normal, leader.session};
+  const Reign now{leader.hard_state.last_normal, leader.session};
   const Reign before = std::exchange(reign_, now).value_or(now);
   if (now.view.leader != before.view.leader) {
     note({at, kFailover,

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <condition_variable>
 
-#include "admin/diagnosis.h"
+#include "admin/moves.h"
+#include "admin/status/diagnosis.h"
 #include "base/error.h"
 #include "config/members.h"
 #include "server/process/log.h"
@@ -20,8 +21,12 @@ std::filesystem::file_time_type written(const config::Path& file) {
 
 }  // namespace
 
-Lookout::Line::Line(config::Config given, const nopaxos::MemberList& members)
-    : file(std::move(given)), config(with_members(file, members)) {}
+Lookout::Line::Line(config::Config given, const nopaxos::MemberList& logged,
+                    std::vector<config::Move> found)
+    : file(std::move(given)),
+      members(logged),
+      moves(std::move(found)),
+      config(with_moves(with_members(file, members), moves)) {}
 
 Lookout::Lookout(config::Path config_file)
     : config_file_(std::move(config_file)),
@@ -48,6 +53,7 @@ void Lookout::run(const std::stop_token& stop) {
     follow_config_file();
     try {
       follow_members();
+      follow_moves();
       look();
     } catch (const Error& error) {  // Such as a lack of descriptors. Sightings go stale meanwhile.
       log::error("cannot look at the cluster", {{"why", error.what()}});
@@ -84,9 +90,18 @@ bool Lookout::follow_members() {
   }
   const std::optional members = line_->surveyor.ask_for_members();
   if (!members || members->version() <= line_->config.members_version) return false;
-  line_ = std::make_unique<Line>(line_->file, *members);
+  line_ = std::make_unique<Line>(line_->file, *members, line_->moves);
   log::info("members changed");
   return true;
+}
+
+void Lookout::follow_moves() {
+  if (!suggests_moves(draft_.status, draft_.config)) return;
+  std::vector moves = server::find_moves(line_->config, seal::KeyRole::kMonitor);
+  if (moves.empty()) return;
+  moves.insert(moves.begin(), line_->moves.begin(), line_->moves.end());
+  line_ = std::make_unique<Line>(line_->file, line_->members, moves);
+  log::info("replicas moved");
 }
 
 void Lookout::follow_key_file() {
@@ -95,9 +110,9 @@ void Lookout::follow_key_file() {
     problem.empty() ? line_->reader.reset() : log::error("key file ignored", {{"why", problem}});
   }
   if (line_->reader) return;
-  line_->prober.emplace(line_->config, line_->keys.key(), kProbePatience);
+  line_->prober.emplace(line_->config, line_->keys.key(), kProbeTimeout);
   line_->reader.emplace(line_->config, line_->keys.key().issue_for_reading(leases::kOperator),
-                        kProbePatience);
+                        kProbeTimeout);
 }
 
 void Lookout::look() {
@@ -106,8 +121,8 @@ void Lookout::look() {
   follow_key_file();
   draft_.config = line_->config;
   draft_.keyring = line_->keys.key();
-  const Duration patience = std::max(kSurveyPatience, line_->surveyor.survey_patience());
-  draft_.status = line_->prober->survey(line_->surveyor, patience);
+  const Duration timeout = std::max(kSurveyTimeout, line_->surveyor.survey_timeout());
+  draft_.status = line_->prober->survey(line_->surveyor, timeout);
   draft_.history.add(draft_.status, draft_.at, wall_time());
   note_tally();
   note_retirement();
@@ -124,7 +139,7 @@ void Lookout::look() {
   latest_ = std::move(sighting);
 }
 
-// A new leader may lack what the old one had executed and not saved. Prometheus would take that
+// A new leader may lack what the old one had executed and not committed. Prometheus would take that
 // small fall for a restart, and so count every lease again.
 void Lookout::note_tally() {
   const std::optional leader = draft_.status.leader();
@@ -157,15 +172,15 @@ void Lookout::read_principals() {
   const Instant began = net::now();
   auto principals = line_->reader->list(last_list_);
   draft_.probe = principals ? std::optional(net::now() - began) : std::nullopt;
-  const nopaxos::Slot saved_before = saved_;
-  if (principals) saved_ = {};  // The cluster may be a new one.
+  const nopaxos::Slot committed_before = committed_;
+  if (principals) committed_ = {};  // The cluster may be a new one.
   for (const auto& report : draft_.status.replicas) {
-    if (report) saved_ = std::max(saved_, report->status.standing.sync_point);
+    if (report) committed_ = std::max(committed_, report->status.hard_state.sync_point);
   }
   if (principals) {
     draft_.principals = last_list_ = std::move(principals).value();
     missed_lists_ = 0;
-  } else if (draft_.status.answers_requests() || saved_ > saved_before) {
+  } else if (draft_.status.answers_requests() || committed_ > committed_before) {
     // Only in an outage can nobody revoke a key.
     missed_lists_ = std::min(missed_lists_ + 1, kMaxMissedLists);
     if (missed_lists_ == kMaxMissedLists) draft_.principals.clear();

@@ -8,6 +8,7 @@
 
 #include "admin/operator.h"
 #include "api/administrator.h"
+#include "config/members.h"
 #include "monitor/history.h"
 #include "monitor/prober.h"
 #include "seal/key_watch.h"
@@ -43,16 +44,19 @@ class Lookout {
   [[nodiscard]] std::shared_ptr<const Sighting> latest() const;
 
  private:
-  static constexpr Duration kSurveyPatience = 300ms;
-  static constexpr Millis kProbePatience = 1s;
+  static constexpr Duration kSurveyTimeout = 300ms;
+  static constexpr Millis kProbeTimeout = 1s;
   static constexpr int kMaxMissedLists = 4;
 
   // The means of reaching the cluster that one configuration describes.
   struct Line {
-    explicit Line(config::Config given, const nopaxos::MemberList& members = {});
+    explicit Line(config::Config given, const nopaxos::MemberList& logged = {},
+                  std::vector<config::Move> found = {});
 
     config::Config file;
-    config::Config config;  // The file's, with the logged members.
+    nopaxos::MemberList members;
+    std::vector<config::Move> moves;
+    config::Config config;  // The file's, with the logged members and their moves.
     seal::KeyringWatch keys{config.cluster_key, seal::KeyRole::kMonitor};
     server::Operator surveyor{config, keys};
     std::optional<Prober> prober;
@@ -62,6 +66,7 @@ class Lookout {
   void run(const std::stop_token& stop);
   void follow_config_file();
   bool follow_members();  // Returns whether they have changed.
+  void follow_moves();
   void follow_key_file();
   void look();
   void note_tally();
@@ -75,8 +80,8 @@ class Lookout {
   Sighting draft_;
   nopaxos::Slot tallied_history_;
   std::vector<leases::Principal> last_list_;  // However old.
-  nopaxos::Slot saved_;   // The highest that a replica has reported since the last list.
-  int missed_lists_ = 0;  // Since then, while the cluster may have changed it.
+  nopaxos::Slot committed_;  // The highest that a replica has reported since the last list.
+  int missed_lists_ = 0;     // Since then, while the cluster may have changed it.
 
   mutable std::mutex latest_mutex_;
   std::shared_ptr<const Sighting> latest_;

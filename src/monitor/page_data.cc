@@ -75,4 +75,10 @@ Json found_json(const Found& found) {
   return {{"names", std::move(names)}, {"more", found.more}};
 }
 
+Json found_json(const std::vector<trail::Tenure>& tenures) {
+  Json holders = Json::array();
+  for (const trail::Tenure& tenure : tenures) holders.push_back(tenure.json());
+  return {{"holders", std::move(holders)}};
+}
+
 }  // namespace tidelock::monitor

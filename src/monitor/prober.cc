@@ -39,15 +39,15 @@ Prober::~Prober() {
   for (const auto& [address, client] : clients_) client->close();
 }
 
-ClusterStatus Prober::survey(server::Operator& surveyor, Duration patience) {
-  ClusterStatus status = surveyor.survey(patience);
+ClusterStatus Prober::survey(server::Operator& surveyor, Duration timeout) {
+  ClusterStatus status = surveyor.survey(timeout);
   if (status.answers_requests()) return probe(std::move(status));
   if (!might_answer_a_read(status)) return status;
   ClusterStatus tried = status;
   read_through_frontends(tried);
   if (!tried.serving()) return status;  // The reports say why, and no frontend is to blame.
   // The reports may be from a failover that has ended since.
-  status = surveyor.survey(patience);
+  status = surveyor.survey(timeout);
   status.probes = std::move(tried.probes);
   return status;
 }

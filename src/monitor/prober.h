@@ -21,7 +21,7 @@ class Prober {
 
   // Surveys the servers, and finds out by reads whether the cluster serves, also where the reports
   // show no leader: it may run at an address that the configuration no longer has.
-  [[nodiscard]] server::ClusterStatus survey(server::Operator& surveyor, Duration patience);
+  [[nodiscard]] server::ClusterStatus survey(server::Operator& surveyor, Duration timeout);
   // Returns `status` with its `probes`, if it answers requests. Takes up to twice the timeout.
   [[nodiscard]] server::ClusterStatus probe(server::ClusterStatus status);
 

@@ -57,17 +57,22 @@ std::optional<bool> check(std::string_view path, const Sighting& sighting) {
   return std::nullopt;
 }
 
-http::Response answer_search(const std::string& prefix, const Viewer& viewer,
-                             const Sighting& sighting, Instant deadline) {
-  if (!sighting.ready()) return {kUnavailable, "the cluster is not serving\n"};
-  if (net::now() >= deadline) return {kUnavailable, "earlier searches took too long\n"};
-
-  Result<Found> found = search(prefix, viewer, sighting, deadline);
+template <class T>
+http::Response answer_with(Result<T> found) {
   if (found) return json_answer(found_json(found.value()));
   const Failure& failure = found.failure();
   if (failure.code == Failure::Code::kDenied) return {kForbidden, failure.message + "\n"};
   if (failure.code == Failure::Code::kInvalid) return {kBadRequest, failure.message + "\n"};
   return {kUnavailable, failure.message + "\n"};
+}
+
+// `text` is a name if its history is wanted, and otherwise a prefix.
+http::Response answer_search(bool wants_history, const std::string& text, const Viewer& viewer,
+                             const Sighting& sighting, Instant deadline) {
+  if (!sighting.ready()) return {kUnavailable, "the cluster is not serving\n"};
+  if (net::now() >= deadline) return {kUnavailable, "earlier searches took too long\n"};
+  return wants_history ? answer_with(holders_of(text, viewer, sighting, deadline))
+                       : answer_with(search(text, viewer, sighting, deadline));
 }
 
 }  // namespace
@@ -88,7 +93,7 @@ std::optional<http::Response> answer_anybody(const http::Request& request,
                  : http::Response{kUnavailable, "not ready; see `tidelock status`\n"};
   }
   if (request.path != "/metrics" && request.path != "/api/overview" &&
-      request.path != "/api/leases") {
+      request.path != "/api/leases" && request.path != "/api/history") {
     return {{kNotFound, "try /, /metrics, /healthz, /readyz, /readyz/all or /readyz/replica-0\n"}};
   }
   return std::nullopt;
@@ -138,10 +143,12 @@ void Site::serve(std::shared_ptr<http::Exchange> exchange, const Viewer& viewer,
     return exchange->respond(
         refusal(kTooManyRequests, "too many searches at once; try again in a moment"));
   }
-  const auto given = request.query.find("prefix");
-  const std::string prefix = given == request.query.end() ? "" : given->second;
-  searchers_.run(std::move(exchange), share.party, work,
-                 [=] { return answer_search(prefix, viewer, *sighting, now + kSearchTime); });
+  const bool wants_history = request.path == "/api/history";
+  const auto given = request.query.find(wants_history ? "name" : "prefix");
+  const std::string text = given == request.query.end() ? "" : given->second;
+  searchers_.run(std::move(exchange), share.party, work, [=] {
+    return answer_search(wants_history, text, viewer, *sighting, now + kSearchTime);
+  });
 }
 
 Site::Share& Site::share_of(const Viewer& viewer, Instant now) {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <map>
 
-#include "admin/diagnosis.h"
-#include "admin/zones.h"
+#include "admin/status/diagnosis.h"
+#include "admin/status/zones.h"
 #include "server/words.h"
 
 namespace tidelock::monitor {
@@ -25,7 +25,7 @@ Json to_json(const nopaxos::Events& events) {
 }
 
 Json to_json(const server::Drops& drops) {
-  Json json{{"other_configuration", drops.other_charter}};
+  Json json{{"other_configuration", drops.other_config}};
   for (std::size_t i = 0; i < drops.by_cause.size(); ++i) {
     json[std::string(seal::name(static_cast<seal::Drop>(i)))] = drops.by_cause[i];
   }
@@ -62,12 +62,12 @@ Json replica_json(const ClusterStatus& cluster, std::uint8_t index) {
           {"voting", cluster.votes(index)},
           {"lag", leader ? Json(lead(cluster.replicas[*leader]->status.end, status.end)) : Json()},
           {"incarnation", text_of(status.incarnation)},
-          {"history", status.standing.origin.value},
-          {"view", status.standing.last_normal.number.value},
-          {"promised_view", status.standing.promised.number.value},
+          {"history", status.hard_state.origin.value},
+          {"view", status.hard_state.last_normal.number.value},
+          {"promised_view", status.hard_state.promised.number.value},
           {"session", status.session.number.value},
           {"trimmed", status.trimmed.value},
-          {"sync_point", status.standing.sync_point.value},
+          {"sync_point", status.hard_state.sync_point.value},
           {"executed", status.executed.value},
           {"durable", status.durable.value},
           {"end", status.end.value},
@@ -87,7 +87,7 @@ Json sequencer_json(const ClusterStatus& cluster, std::uint8_t index) {
           {"ready", cluster.sequencer_ready(index)},
           {"session", report.status.session.number.value},
           {"stamped", report.status.stamped.value},
-          {"saved", report.status.saved.value},
+          {"saved", report.status.committed.value},
           {"answered", report.status.answered.value},
           {"in_flight", report.status.requests_in_flight},
           {"counters", to_json(report.status.events)}};
@@ -214,7 +214,7 @@ Json status_json(const ClusterStatus& status, const config::Config& config) {
   Json json{{"serving", status.serving()},
             {"healthy", status.healthy()},
             {"leader", leader ? Json(*leader) : Json()},
-            {"view", leading ? Json(leading->standing.last_normal.number.value) : Json()},
+            {"view", leading ? Json(leading->hard_state.last_normal.number.value) : Json()},
             {"sequencer", sequencer ? Json(*sequencer) : Json()},
             {"session", leading ? Json(leading->session.number.value) : Json()},
             {"view_reason", leading ? to_json(leading->view_changes.last) : Json()},

@@ -3,11 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "api/calls.h"
+#include "trail/recent.h"
 
 namespace tidelock::monitor {
 namespace {
 
-constexpr Duration kSearchPatience = 1s;
+constexpr Duration kSearchTimeout = 1s;
 constexpr std::size_t kMaxPages = 2 * kMaxFound;  // A page may be empty without being the last.
 
 bool is_in_force(nopaxos::Credential credential, const leases::Principal& principal) {
@@ -53,6 +54,12 @@ Result<Found> list(api::Engine& engine, const std::vector<std::string>& prefixes
   return found;
 }
 
+std::shared_ptr<api::Engine> engine_for(const Viewer& viewer, const Sighting& sighting) {
+  return std::make_shared<api::Engine>(sighting.config,
+                                       client::Settings{kSearchTimeout, kSearchTimeout},
+                                       sighting.keyring.issue_for_reading(viewer.credential));
+}
+
 }  // namespace
 
 std::optional<Viewer> identify(std::string_view pass, const Sighting& sighting, WallTime now) {
@@ -74,9 +81,7 @@ std::optional<Viewer> identify(std::string_view pass, const Sighting& sighting, 
 
 Result<Found> search(const std::string& prefix, const Viewer& viewer, const Sighting& sighting,
                      Instant deadline) {
-  const auto engine = std::make_shared<api::Engine>(
-      sighting.config, client::Settings{kSearchPatience, kSearchPatience},
-      sighting.keyring.issue_for_reading(viewer.credential));
+  const std::shared_ptr engine = engine_for(viewer, sighting);
   const absl::Cleanup closer = [&] { engine->close(); };
 
   Result<Found> found = list(*engine, narrow(prefix, viewer), deadline);
@@ -95,6 +100,11 @@ Result<Found> search(const std::string& prefix, const Viewer& viewer, const Sigh
     info = std::move(whole).value();
   }
   return found;
+}
+
+Result<std::vector<trail::Tenure>> holders_of(const std::string& name, const Viewer& viewer,
+                                              const Sighting& sighting, Instant deadline) {
+  return trail::recent_tenures(engine_for(viewer, sighting), {.name = name, .deadline = deadline});
 }
 
 }  // namespace tidelock::monitor

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "monitor/lookout.h"
+#include "trail/query.h"
 
 namespace tidelock::monitor {
 
@@ -38,5 +39,11 @@ struct Found {
 // is not done at `deadline`, it gives the names that it has, and says that there are more.
 [[nodiscard]] Result<Found> search(const std::string& prefix, const Viewer& viewer,
                                    const Sighting& sighting, Instant deadline);
+
+// What `tidelock why` shows, asked in the same way.
+[[nodiscard]] Result<std::vector<trail::Tenure>> holders_of(const std::string& name,
+                                                            const Viewer& viewer,
+                                                            const Sighting& sighting,
+                                                            Instant deadline);
 
 }  // namespace tidelock::monitor

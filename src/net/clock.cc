@@ -6,7 +6,7 @@ namespace tidelock::net {
 namespace {
 
 // A pause among the readings that make up one time is measured by the slewed clocks. Repeating any
-// longer reading keeps the error near 0.1 ms, of the millisecond that a belief has to spare.
+// longer reading keeps the error near 0.1 ms, of the millisecond that local validity has to spare.
 constexpr Duration kLongestReading = 1ms;
 
 }  // namespace

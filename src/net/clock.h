@@ -17,8 +17,8 @@ using ClockReader = Duration (*)(clockid_t);
 // Stands still while the machine is suspended, so that lease time can only lose on real time.
 [[nodiscard]] Instant now();
 
-// Runs on while the machine is suspended, as a holder's belief must. All the processes on a machine
-// agree on it.
+// Runs on while the machine is suspended, as a holder's local validity must. All the processes on a
+// machine agree on it.
 [[nodiscard]] Instant now_counting_suspend(ClockReader read = read_clock);
 
 // The absolute setting for a CLOCK_BOOTTIME timer that must fire by `deadline` plus `tolerance` on

@@ -9,14 +9,15 @@
 namespace tidelock::net {
 namespace {
 
-// The size of each datagram of a train, but perhaps the last. A lone datagram is a train of one.
-std::size_t segment_size(const mmsghdr& train) {
-  const cmsghdr* option = CMSG_FIRSTHDR(&train.msg_hdr);
+// The size of each datagram of a GSO batch, but perhaps the last. A lone datagram is a batch of
+// one.
+std::size_t segment_size(const mmsghdr& gso_batch) {
+  const cmsghdr* option = CMSG_FIRSTHDR(&gso_batch.msg_hdr);
   int size = 0;
   if (option != nullptr && option->cmsg_level == SOL_UDP && option->cmsg_type == UDP_GRO) {
     std::memcpy(&size, CMSG_DATA(option), sizeof size);
   }
-  return size > 0 ? size : train.msg_len;
+  return size > 0 ? size : gso_batch.msg_len;
 }
 
 }  // namespace

@@ -29,8 +29,8 @@ struct OwnedDatagram {
 class Inbox {
  public:
   explicit Inbox(std::size_t capacity = 64) : Inbox(capacity, kJustTooLong) {}
-  // A socket that accepts trains needs this kind, which takes them apart.
-  static Inbox for_trains() { return {kTrainsAtOnce, kLongestTrain}; }
+  // A socket that accepts GRO batches needs this kind, which takes them apart.
+  static Inbox for_gro_batches() { return {kGroBatchesAtOnce, kLongestGroBatch}; }
 
   // What waits at `socket`, as much as fits. It is valid until the next call.
   std::span<const Datagram> receive(const UdpSocket& socket);
@@ -39,8 +39,8 @@ class Inbox {
 
  private:
   static constexpr std::size_t kJustTooLong = wire::kMaxDatagram + 1;
-  static constexpr std::size_t kLongestTrain = 64 << 10;
-  static constexpr std::size_t kTrainsAtOnce = 16;
+  static constexpr std::size_t kLongestGroBatch = 64 << 10;
+  static constexpr std::size_t kGroBatchesAtOnce = 16;
 
   struct Buffer {
     iovec extent{};

@@ -15,27 +15,27 @@ void Outbox::add(std::span<const Address> to, ByteView datagram) {
     for (const Address& address : to) lane_.hold({address, datagram}, now());
     return;
   }
-  const Trains::Stored stored = trains_.store(datagram);
-  for (const Address& address : to) trains_.add(address, stored);
-  if (trains_.stored() >= kMaxStored) send_trains();
+  const GsoBatches::Stored stored = gso_batches_.store(datagram);
+  for (const Address& address : to) gso_batches_.add(address, stored);
+  if (gso_batches_.stored() >= kMaxStored) send_gso_batches();
 }
 
 void Outbox::flush() {
   if (lane_.delays()) {
     lane_.release(now(), [&](const Datagram& passed) {
-      trains_.add(passed.peer, trains_.store(passed.bytes));
+      gso_batches_.add(passed.peer, gso_batches_.store(passed.bytes));
     });
   }
-  send_trains();
+  send_gso_batches();
 }
 
 // While the other thread has any batch, a small one must not overtake it.
-void Outbox::send_trains() {
-  if (trains_.stored() == 0) return;
-  const bool is_large =
-      trains_.datagrams() >= kDatagramsWorthAThread || trains_.count() >= kTrainsWorthAThread;
+void Outbox::send_gso_batches() {
+  if (gso_batches_.stored() == 0) return;
+  const bool is_large = gso_batches_.datagrams() >= kDatagramsWorthAThread ||
+                        gso_batches_.count() >= kGsoBatchesWorthAThread;
   const bool hands_over = thread_ && ((is_large && !thread_rests_) || thread_->is_busy());
-  hands_over ? thread_->send(trains_) : trains_.send();
+  hands_over ? thread_->send(gso_batches_) : gso_batches_.send();
 }
 
 }  // namespace tidelock::net

@@ -6,12 +6,12 @@
 #include "base/bytes.h"
 #include "net/network_queue.h"
 #include "net/sending_thread.h"
-#include "net/trains.h"
+#include "net/udp_gso_batches.h"
 
 namespace tidelock::net {
 
-// Collects datagrams and sends many in one system call, as Trains. Those for one address keep their
-// order.
+// Collects datagrams and sends many in one system call, as GsoBatches. Those for one address keep
+// their order.
 class Outbox {
  public:
   // A server passes its `faults`, so that what it sends counts against its NetworkQueue.
@@ -34,13 +34,13 @@ class Outbox {
   static constexpr std::size_t kMaxStored = 256;
   // A smaller batch is sent in about the time that it takes to wake the other thread.
   static constexpr std::size_t kDatagramsWorthAThread = 40;
-  static constexpr std::size_t kTrainsWorthAThread = 12;
+  static constexpr std::size_t kGsoBatchesWorthAThread = 12;
 
-  void send_trains();
+  void send_gso_batches();
 
   const UdpSocket& socket_;
   QueueLane lane_;
-  Trains trains_{socket_};
+  GsoBatches gso_batches_{socket_};
   std::optional<SendingThread> thread_;
   bool thread_rests_ = false;
 };

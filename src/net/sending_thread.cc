@@ -28,7 +28,7 @@ void count_and_wake(std::atomic<std::uint32_t>& word) {
 }  // namespace
 
 SendingThread::SendingThread(const UdpSocket& socket)
-    : ring_(kDepth, Trains(socket)), thread_(start_background_thread([this] { run(); })) {}
+    : ring_(kDepth, GsoBatches(socket)), thread_(start_background_thread([this] { run(); })) {}
 
 SendingThread::~SendingThread() {
   sleep_while(sent_, given_ - kDepth);
@@ -36,10 +36,10 @@ SendingThread::~SendingThread() {
   thread_.join();
 }
 
-void SendingThread::send(Trains& trains) {
-  check(trains.stored() > 0, "only the last batch is empty");
+void SendingThread::send(GsoBatches& gso_batches) {
+  check(gso_batches.stored() > 0, "only the last batch is empty");
   sleep_while(sent_, given_ - kDepth);
-  std::swap(trains, ring_[given_ % kDepth]);
+  std::swap(gso_batches, ring_[given_ % kDepth]);
   count_and_wake(given_);
 }
 
@@ -47,9 +47,9 @@ void SendingThread::run() {
   ::pthread_setname_np(::pthread_self(), "sender");
   for (std::uint32_t next = 0;; ++next) {
     sleep_while(given_, next);
-    Trains& trains = ring_[next % kDepth];
-    if (trains.stored() == 0) return;
-    trains.send();
+    GsoBatches& gso_batches = ring_[next % kDepth];
+    if (gso_batches.stored() == 0) return;
+    gso_batches.send();
     count_and_wake(sent_);
   }
 }

@@ -5,7 +5,7 @@
 #include <thread>
 #include <vector>
 
-#include "net/trains.h"
+#include "net/udp_gso_batches.h"
 
 namespace tidelock::net {
 
@@ -16,8 +16,8 @@ class SendingThread {
   ~SendingThread();  // Sends what it was given first.
 
   [[nodiscard]] bool is_busy() const { return sent_.load(std::memory_order_acquire) != given_; }
-  // Exchanges `trains` for empty ones. It waits while the thread is kDepth batches behind.
-  void send(Trains& trains);
+  // Exchanges `gso_batches` for empty ones. It waits while the thread is kDepth exchanges behind.
+  void send(GsoBatches& gso_batches);
 
  private:
   static constexpr std::uint32_t kDepth = 8;
@@ -25,7 +25,7 @@ class SendingThread {
   void run();
 
   // The thread owns the batches from `sent_` up to `given_`. An empty one stops it.
-  std::vector<Trains> ring_;
+  std::vector<GsoBatches> ring_;
   std::atomic<std::uint32_t> given_ = 0;
   std::atomic<std::uint32_t> sent_ = 0;
   std::thread thread_;

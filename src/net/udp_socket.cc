@@ -97,7 +97,7 @@ bool UdpSocket::set_filter(std::span<const sock_filter> program) {
   return set_option(fd(), SOL_SOCKET, SO_ATTACH_FILTER, filter) == 0;
 }
 
-void UdpSocket::accept_trains() { set_option(fd(), SOL_UDP, UDP_GRO, 1); }
+void UdpSocket::accept_gro_batches() { set_option(fd(), SOL_UDP, UDP_GRO, 1); }
 
 void UdpSocket::report_unreachable() {
   if (address().is_ipv6())

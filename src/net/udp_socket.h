@@ -34,7 +34,8 @@ class UdpSocket {
   void limit_backlog(int bytes);  // The kernel drops what arrives beyond it.
   // The kernel also drops what this program does. False if it refuses to. An empty one ends that.
   bool set_filter(std::span<const sock_filter> program);
-  void accept_trains();       // Whole, where the kernel can; see Outbox, and Inbox::for_trains().
+  void
+  accept_gro_batches();  // Whole, where the kernel can; see Outbox, and Inbox::for_gro_batches().
   void report_unreachable();  // Keep ICMP errors. The owner must then take them.
 
   // False, with errno set, if this machine could not send it.

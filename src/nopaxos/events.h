@@ -34,7 +34,7 @@ namespace tidelock::nopaxos {
   EVENT(kHandedOver, "handovers")                                    \
   EVENT(kSessionOpened, "sessions_opened")                           \
   EVENT(kSnapshotTaken, "snapshots_taken")                           \
-  EVENT(kJournalFilled, "journals_filled")                           \
+  EVENT(kWalFilled, "journals_filled")                           \
   EVENT(kSnapshotFetched, "snapshots_fetched")                       \
   EVENT(kDonorChanged, "donors_changed")                             \
   EVENT(kRequestStamped, "requests_stamped")                         \

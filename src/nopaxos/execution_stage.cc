@@ -126,7 +126,7 @@ void ExecutionStage::apply(Job& job, Desk& desk) {
   job.outputs.clear();
   job.fingerprint.reset();
   job.extra_weight = 0;
-  machine_.begin_slot(job.mark.slot.value, job.saved.value);
+  machine_.begin_slot(job.mark.slot.value, job.committed.value);
   if (const auto* config = config_in(job.entry)) machine_.configure(*config);
   if (const auto* session = std::get_if<Session>(&job.entry)) {
     machine_.begin_session();

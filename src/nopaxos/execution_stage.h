@@ -35,7 +35,7 @@ struct Job {
 
   // kApply
   Mark mark;
-  Slot saved;  // The sync point.
+  Slot committed;  // The sync point.
   Entry entry;
   bool awaited = false;  // Clients wait for its outputs.
   PackedOutputs outputs;

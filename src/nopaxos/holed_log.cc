@@ -49,13 +49,14 @@ bool HoledLog::leads_to_the_end(const Mark& mark) const {
   return Prefix{.mark = mark}.extended_by(next.entry).mark == next.prefix.mark;
 }
 
-// A snapshot is of saved slots. So if one of the same history goes beyond this log, or differs from
-// it, no entry that it replaces will ever be saved. A laggard drops its log for the same reason.
+// A snapshot is of committed slots. So if one of the same history goes beyond this log, or differs
+// from it, no entry that it replaces will ever be committed. A laggard drops its log for the same
+// reason.
 bool HoledLog::is_completed_by(const Prefix& snapshot) const {
   if (!ending_ || snapshot.origin != ending_->origin) return false;
   if (leads_to_the_end(snapshot.mark)) return true;
   return snapshot.birth != Digest{} && snapshot.birth == ending_->birth &&
-         snapshot.mark.slot >= std::max(unproved_, ending_->saved);
+         snapshot.mark.slot >= std::max(unproved_, ending_->committed);
 }
 
 std::vector<const LoggedEntry*> HoledLog::entries_after(const Prefix& snapshot) const {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "nopaxos/lack.h"
-#include "protocol/journal.h"
+#include "protocol/wal.h"
 
 namespace tidelock::nopaxos {
 
@@ -13,7 +13,7 @@ namespace tidelock::nopaxos {
 struct LogEnding {
   Slot last;
   std::optional<Digest> digest;  // Without it, only a snapshot that reaches `last` will do.
-  Slot saved;
+  Slot committed;
   Slot origin;
   Digest birth;  // Zero if the damage has hidden it.
 };

@@ -46,7 +46,7 @@ class SnapshotStore {
 
   // Starts a draft, dropping any other. Not while publishing().
   virtual void begin(const Prefix& prefix) = 0;
-  // Whether to append now. This paces the writer, so that the journal's syncs stay quick.
+  // Whether to append now. This paces the writer, so that the WAL's syncs stay quick.
   [[nodiscard]] virtual bool ready() const = 0;
   virtual void append(ByteView piece) = 0;
   // A laggard waits for the draft, or for the next one if there is none.

@@ -14,7 +14,7 @@ Members Members::of(const Membership& group) {
   return members;
 }
 
-bool Certificate::proves_saved(const Members& members) const {
+bool Certificate::proves_committed(const Members& members) const {
   std::bitset<UINT8_MAX + 1> voted;
   for (const Vote& vote : votes) {
     if (std::ranges::count(members.voters, vote.replica) == 0 || vote.view != view) return false;

@@ -30,15 +30,17 @@ struct Members {
   [[nodiscard]] static Members of(const Membership& group);
 };
 
-// The evidence that the leader of `view` executed `slot`, and that the slot is saved.
+// The evidence that the leader of `view` executed `slot`, and that the slot is committed.
 struct Certificate {
   View view;
   Slot slot;
   absl::InlinedVector<Vote, kMaxReplicas / 2 + 1> votes;
 
   // True if the leader and a majority voted alike, in `view`, for a log that includes `slot`.
-  [[nodiscard]] bool proves_saved(const Members& members) const;
-  [[nodiscard]] bool proves_saved(Group group) const { return proves_saved(Members::of(group)); }
+  [[nodiscard]] bool proves_committed(const Members& members) const;
+  [[nodiscard]] bool proves_committed(Group group) const {
+    return proves_committed(Members::of(group));
+  }
 };
 
 // Where a frontend listens for clients.

@@ -105,7 +105,7 @@ struct Prefix {
   Mark mark;
   Slot last_noop;
   Session session;
-  // Names the history. It is zero, or the date on which an operator accepted the loss of saved
+  // Names the history. It is zero, or the date on which an operator accepted the loss of committed
   // writes. The history's slots, sessions and views are numbered from there.
   Slot origin;
   // Tells apart two histories that began without knowing of each other, from two sets of disks. It

@@ -133,8 +133,8 @@ struct HeartbeatReply {
   bool hears_majority = false;                 // Of the replicas, within the frontend_timeout.
   Duration linger{};                           // The least time between two rounds of Forwards.
   std::uint32_t busy_hosts = 0;                // The most that any frontend has reported.
-  std::uint32_t urgent_share_factor = 1;       // For each host's share, while saves are slow.
-  bool saves_slowly = false;                   // The last save was slow.
+  std::uint32_t urgent_share_factor = 1;       // For each host's share, while commits are slow.
+  bool commits_slowly = false;                 // The last commit was slow.
   std::optional<Duration> awaits_proxies_for;  // Doubt's, before cluster version 4.
   std::vector<Allowance> allowances;
   Instant sent_at;

@@ -39,8 +39,8 @@ constexpr Node sequencer_node(std::uint8_t index) { return {Role::kSequencer, in
 constexpr Node proxy_node(std::uint8_t index) { return {Role::kProxy, index}; }
 
 // Orders the member lists of one cluster. An operator's change is numbered above the date of the
-// latest session, so no version is used twice even if saved writes are lost. Zero stands for the
-// members at `init`.
+// latest session, so no version is used twice even if committed writes are lost. Zero stands for
+// the members at `init`.
 using MembersVersion = Ordinal<struct MembersVersionTag>;
 using MemberId = MembersVersion;  // The version that added the member.
 

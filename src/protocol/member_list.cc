@@ -7,16 +7,17 @@ namespace tidelock::nopaxos {
 
 Bytes replacement_mark(ReplicaIndex replaced) { return std::to_string(replaced); }
 
-std::optional<ReplicaIndex> marked_in(const Seat& seat) {
+std::optional<ReplicaIndex> marked_in(const MemberEntry& entry) {
   for (ReplicaIndex other = 0; other < kMaxReplicas; ++other) {
-    if (seat.client_address == replacement_mark(other)) return other;
+    if (entry.client_address == replacement_mark(other)) return other;
   }
   return std::nullopt;
 }
 
 std::optional<ReplicaIndex> replaced_by(ReplicaIndex place, const MemberList& list) {
-  const Seat& own = list.replicas.at(place);
-  if (own.id != std::ranges::max_element(list.replicas, {}, &Seat::id)->id) return std::nullopt;
+  const MemberEntry& own = list.replicas.at(place);
+  if (own.id != std::ranges::max_element(list.replicas, {}, &MemberEntry::id)->id)
+    return std::nullopt;
   return marked_in(own);
 }
 

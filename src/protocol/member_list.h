@@ -14,13 +14,13 @@
 namespace tidelock::nopaxos {
 
 // The member that has one place. A vacant place has no address.
-struct Seat {
+struct MemberEntry {
   MemberId id;           // For a vacant place: the version that removed its member, if known.
   Bytes address;         // Where the other servers reach it, as a configuration file spells that.
   Bytes client_address;  // A replica has none, so a spare keeps its replacement_mark() here.
   Bytes zone;
 
-  friend bool operator==(const Seat&, const Seat&) = default;
+  friend bool operator==(const MemberEntry&, const MemberEntry&) = default;
 };
 
 // The default value stands for the members that the configuration files list.
@@ -28,14 +28,15 @@ struct MemberList {
   Membership group;
   View made_in;  // The view whose starting log ends with this list.
   // GCC 12 crashes if these two are initialized with braces.
-  std::array<Seat, kMaxReplicas> replicas = decltype(replicas)();
-  std::array<Seat, kMaxSequencers> sequencers = decltype(sequencers)();
+  std::array<MemberEntry, kMaxReplicas> replicas = decltype(replicas)();
+  std::array<MemberEntry, kMaxSequencers> sequencers = decltype(sequencers)();
   // One bit for each index. Proxies announce their own addresses.
   std::uint64_t removed_proxies = 0;
   std::uint64_t proxies = 0;  // After a power cut, the sequencers wait for these.
 
   [[nodiscard]] MembersVersion version() const { return group.version; }
-  // See config::ProxyRecord. Released servers decode no further field, and no spare gets this seat.
+  // See config::ProxyRecord. Released servers decode no further field, and no spare gets this
+  // entry.
   [[nodiscard]] Bytes& proxy_record() { return replicas.back().client_address; }
   [[nodiscard]] const Bytes& proxy_record() const { return replicas.back().client_address; }
   [[nodiscard]] Membership group_or(Group founders) const {
@@ -46,7 +47,7 @@ struct MemberList {
 
 // What a spare logs with its own addition, to say which replica it replaces.
 [[nodiscard]] Bytes replacement_mark(ReplicaIndex replaced);
-[[nodiscard]] std::optional<ReplicaIndex> marked_in(const Seat& seat);
+[[nodiscard]] std::optional<ReplicaIndex> marked_in(const MemberEntry& entry);
 // The replica that the spare at `place` has yet to remove. Any later addition or removal of a
 // replica ends that duty.
 [[nodiscard]] std::optional<ReplicaIndex> replaced_by(ReplicaIndex place, const MemberList& list);

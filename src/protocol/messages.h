@@ -14,10 +14,10 @@
 #include "protocol/client_messages.h"
 #include "protocol/entry.h"
 #include "protocol/frontend_messages.h"
-#include "protocol/journal.h"
 #include "protocol/read_messages.h"
 #include "protocol/reason.h"
 #include "protocol/view.h"
+#include "protocol/wal.h"
 
 namespace tidelock::nopaxos {
 
@@ -34,7 +34,7 @@ using Runs = std::vector<Run>;
 struct Stamp {
   SessionNumber session;
   Slot slot;
-  Slot saved;  // The sequencer has seen a quorum up to here. Zero in a repair.
+  Slot committed;  // The sequencer has seen a quorum up to here. Zero in a repair.
   ByteView batch;
   Slot answered{};  // As in a Heartbeat. Zero in a repair.
   ReplicaSet reaches{};
@@ -45,7 +45,7 @@ struct Stamp {
 struct Heartbeat {
   SessionNumber session;
   Slot stamped;
-  Slot saved;
+  Slot committed;
   Slot answered;  // Up to here, clients have had their results, and no batch keeps being lost.
   ReplicaSet reaches{};  // The replicas whose Pings it has just had.
   Duration clock{};
@@ -55,7 +55,7 @@ struct Heartbeat {
 struct Ping {
   // As in Health. That session's sequencer cannot hear such a frontend, or its due renewals.
   std::optional<SessionNumber> no_detour_to{};
-  SessionNumber session{};  // The latest that the replica knows to be saved.
+  SessionNumber session{};  // The latest that the replica knows to be committed.
 };
 
 // Replica to sequencer: one vote for each of the slots from `first` on.
@@ -64,7 +64,7 @@ struct Votes {
   SessionNumber session;
   Slot first;
   std::vector<Digest> digests;
-  JournalSpace journal;
+  WalSpace wal;
   Duration heard{};  // The latest Heartbeat's clock, echoed. The votes were sent after that time,
   Duration age{};    // and at most this long after their write.
 
@@ -102,7 +102,7 @@ struct PlacedResults {
 
 // Leader to a sequencer whose batches are plain, though they need not be. One of release 0.4.0
 // drops this, and goes on getting Results for its plain batches.
-struct VersionSaved {
+struct VersionCommitted {
   Session session;  // It is of the same log as the version.
   ClusterVersion version = kVersion1;
 };
@@ -132,8 +132,8 @@ struct GapCommit {
 // Leader to follower. It is also the leader's heartbeat.
 struct Sync {
   View view;
-  Mark saved;    // The sync point, or as much of it as this follower can have.
-  Slot trimmed;  // The leader has no entry up to here.
+  Mark committed;  // The sync point, or as much of it as this follower can have.
+  Slot trimmed;    // The leader has no entry up to here.
   Slot durable;
   Slot end;
   Instant sent_at;
@@ -150,9 +150,9 @@ struct Health {
   bool doubts_sequencer_clock = false;
   std::uint8_t starved_percent = 0;  // Of recent time, in which it had work and could not run.
   Slot executed;
-  bool awaits_snapshot = false;  // Its journal is full until it has written one, or it fetches one.
-  bool cannot_vote = false;      // It is not verified, or is catching up.
-  Duration finished_write_time{};               // As `write_time`, but without the pending write.
+  bool awaits_snapshot = false;    // Its WAL is full until it has written one, or it fetches one.
+  bool cannot_vote = false;        // It is not verified, or is catching up.
+  Duration finished_write_time{};  // As `write_time`, but without the pending write.
   std::optional<SessionNumber> no_detour_to{};  // A usable standby says so, of this session.
 };
 
@@ -181,7 +181,7 @@ struct Suspicion {
   Reason reason = Reason::kStartup;
   Slot origin{};  // As in a Sync.
   Digest birth{};
-  Slot saved{};             // Its sync point.
+  Slot committed{};         // Its sync point.
   bool replays = false;     // It has much to execute before it could answer a request.
   bool has_served = false;  // As in a DoViewChange.
 };
@@ -192,7 +192,7 @@ struct Invitation {
   Generations generations{};
 };
 
-// An operator's order to give up the saved writes that the replicas which get it do not have.
+// An operator's order to give up the committed writes that the replicas which get it do not have.
 struct AcceptedLoss {
   Slot origin;                // Of the new history.
   Generations generations{};  // With new ones for the places of those replicas.
@@ -249,7 +249,7 @@ struct LogRequest {
 
 struct LogEntry {
   Mark mark;
-  bool saved = false;
+  bool committed = false;
   Entry entry;
 };
 
@@ -265,8 +265,8 @@ struct SessionRequest {
   bool no_detour = false;  // One says so, and no replica can pass its calls on to that sequencer.
 };
 
-// The latest saved session: a grant to its owner, and news to every other sequencer.
-struct SessionSaved {
+// The latest committed session: a grant to its owner, and news to every other sequencer.
+struct SessionCommitted {
   Session session;
 };
 
@@ -320,7 +320,7 @@ struct StateFingerprint {
 // Orders the member lists that servers report.
 struct NewsRank {
   Slot origin;   // Of the list's history.
-  Date resumed;  // Of the latest session that is saved in that history.
+  Date resumed;  // Of the latest session that is committed in that history.
   MembersVersion version;
 
   // Of two histories, the one that resumed last counts: an accepted loss may have been given up.
@@ -332,7 +332,7 @@ struct NewsRank {
   }
 };
 
-// Between all servers, for their address books (server/member_gossip.h): the latest saved list.
+// Between all servers, for their address books (server/member_gossip.h): the latest committed list.
 struct MemberNews {
   Slot origin;
   Date resumed;
@@ -362,15 +362,15 @@ struct PromiseWithEvidence {
 using Message =
     std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest, GapCommit, Sync,
                  SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
-                 LogEntry, SessionRequest, SessionSaved, SnapshotRequest, SnapshotOffer,
+                 LogEntry, SessionRequest, SessionCommitted, SnapshotRequest, SnapshotOffer,
                  SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Upstream, Downstream,
                  Invitation, LinkCheck, Detoured, StateFingerprint, WithGroup<Votes>,
                  WithGroup<Ping>, WithGroup<Suspicion>, WithGroup<DoViewChange>, MemberNews, Echo,
                  EchoReply, ConfirmRequest, Confirmation, ReadBatch, ReadResults,
-                 PromiseWithEvidence, FetchRequest, FetchResult, PlacedResults, VersionSaved>;
+                 PromiseWithEvidence, FetchRequest, FetchResult, PlacedResults, VersionCommitted>;
 
 // Votes and promises carry the membership at the end of the sender's log. Pings and pre-votes carry
-// the latest that the sender knows to be saved.
+// the latest that the sender knows to be committed.
 template <class Body>
 Message with_group(Body body, const Membership& group) {
   if (group.has_changed()) return WithGroup<Body>{std::move(body), group};

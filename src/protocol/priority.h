@@ -6,8 +6,8 @@
 
 namespace tidelock::nopaxos {
 
-// A client marks a call as urgent if a lease or a waiter's turn runs out without it. So the rate of
-// urgent calls follows the leases that are held, and a burst of calls does not raise it.
+// A client marks a call as urgent if a lease or a waiter's offer runs out without it. So the rate
+// of urgent calls follows the leases that are held, and a burst of calls does not raise it.
 enum class Priority : std::uint8_t { kOrdinary, kUrgent, kLast = kUrgent };
 
 inline constexpr std::array kUrgentFirst{Priority::kUrgent, Priority::kOrdinary};

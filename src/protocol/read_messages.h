@@ -39,11 +39,12 @@ using ReadBatchNumber = Ordinal<struct ReadBatchNumberTag>;
 using ReadMask = std::uint64_t;  // Bit N stands for a batch's request N.
 inline constexpr std::size_t kMaxReadsPerBatch = 64;
 
-// Sequencer to one follower: run the `wanted` requests on a saved state that includes `saved`.
+// Sequencer to one follower: run the `wanted` requests on a committed state that includes
+// `committed`.
 struct ReadBatch {
   SessionNumber session;
   ReadBatchNumber number;
-  Mark saved;
+  Mark committed;
   ReadMask wanted = 0;
   ByteView requests;
 };

@@ -24,7 +24,8 @@ struct PullId {
   PullNumber number;
 };
 
-// Every piece of an answer but its last is padded to this size, so that they leave as one train.
+// Every piece of an answer but its last is padded to this size, so that they leave as one GSO
+// batch.
 inline constexpr std::size_t kFullPiece = kFullBatch - 16;
 inline constexpr std::size_t kPieceSize = 1320;   // The most, for a lone record.
 inline constexpr std::uint32_t kMaxPieces = 256;  // In the answer to one pull.
@@ -60,11 +61,11 @@ struct Fetched {
   Pulled pulled;
 };
 
-// The follower runs it on a saved state that includes `saved`.
+// The follower runs it on a committed state that includes `committed`.
 struct FetchRequest {
   SessionNumber session;
   FrontendId frontend;
-  Mark saved;
+  Mark committed;
   Fetch fetch;
 };
 

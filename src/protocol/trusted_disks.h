@@ -3,7 +3,7 @@
 #include <array>
 
 #include "protocol/group.h"
-#include "protocol/journal.h"
+#include "protocol/wal.h"
 
 namespace tidelock::nopaxos {
 

@@ -20,8 +20,8 @@ const std::optional<Key>& connection_root(const KeyShare& cluster, nopaxos::Call
   return only_reads ? cluster.proxies : cluster.root_of(caller.credential);
 }
 
-nopaxos::ConnectionId with_watchword(nopaxos::ConnectionId id, const Watchword& watchword) {
-  const std::uint64_t word = std::bit_cast<std::uint32_t>(watchword.word);
+nopaxos::ConnectionId with_cookie_tag(nopaxos::ConnectionId id, const CookieTag& cookie_tag) {
+  const std::uint64_t word = std::bit_cast<std::uint32_t>(cookie_tag.word);
   return {id.low, word << 32 | (id.high & UINT32_MAX)};
 }
 
@@ -41,8 +41,8 @@ Gate::Gate(RoleKeys keyring, HelloQuota quota, HelloQuota assured)
              .counter = random_word()},
       hello_quota_(std::move(quota)),
       assured_hellos_(std::move(assured)),
-      watchword_{*peek<Watchword::Word>(bytes_of(derive(keyring.naming, "watchword"))),
-                 keyring.began_at_version_3()} {
+      cookie_tag_{*peek<CookieTag::Word>(bytes_of(derive(keyring.naming, "watchword"))),
+                  keyring.began_at_version_3()} {
   rekey(std::move(keyring));
 }
 
@@ -120,12 +120,12 @@ Gate::Opened Gate::on_hello(ByteView datagram, ByteView source, ByteView host, I
   return HelloReply{hello_reply_};
 }
 
-// A client keeps its id through an upgrade, so the ids of an older cluster have no watchword.
+// A client keeps its id through an upgrade, so the ids of an older cluster have no cookie tag.
 nopaxos::ConnectionId Gate::connection_of(const PublicKey& client, bool writes) const {
   const Key hash = derive(keyring_.naming, "id", {bytes_of(client)});
   if (!writes) return {hash[0].value, nopaxos::kReadOnlyConnection};
   const nopaxos::ConnectionId id{hash[0].value, hash[1].value};
-  return keyring_.began_at_version_3() ? with_watchword(id, watchword_) : id;
+  return keyring_.began_at_version_3() ? with_cookie_tag(id, cookie_tag_) : id;
 }
 
 RateLimit& Gate::welcomes_of(ByteView host) {
@@ -184,8 +184,8 @@ Gate::Opened Gate::on_messages(ByteView datagram, ByteView source, Instant now, 
     const nopaxos::ConnectionId id = caller.connection;
     connection = &table_.add(id);
     // A frontend of an earlier release may have welcomed it.
-    watchword_.in_ids &=
-        id.high == nopaxos::kReadOnlyConnection || id == with_watchword(id, watchword_);
+    cookie_tag_.in_ids &=
+        id.high == nopaxos::kReadOnlyConnection || id == with_cookie_tag(id, cookie_tag_);
   }
   connection->window.record(header->counter);
   table_.note_heard(*connection, now);

@@ -14,13 +14,13 @@
 #include "base/time.h"
 #include "protocol/batch.h"
 #include "seal/connection_table.h"
+#include "seal/cookie_tag.h"
 #include "seal/drop.h"
 #include "seal/hello_cookies.h"
 #include "seal/keys.h"
 #include "seal/packet.h"
 #include "seal/pieces.h"
 #include "seal/rejector.h"
-#include "seal/watchword.h"
 #include "seal/welcome.h"
 
 namespace tidelock::seal {
@@ -96,7 +96,7 @@ class Gate {
   void set_oldest_key(Epoch epoch) { oldest_key_ = epoch; }
   // After that time our keys may be an old copy, so a key that they do not know gets no rejection.
   void vouch_for_keys_until(Instant end) { keys_current_until_ = end; }
-  [[nodiscard]] const Watchword& watchword() const { return watchword_; }
+  [[nodiscard]] const CookieTag& cookie_tag() const { return cookie_tag_; }
   [[nodiscard]] std::size_t connections() const { return table_.size(); }
   [[nodiscard]] const Connection& connection(std::size_t index) const { return table_.at(index); }
   [[nodiscard]] std::size_t recent_connections(Instant now) const { return table_.recent(now); }
@@ -144,8 +144,8 @@ class Gate {
   std::array<Instant, 61> last_appointments_{};  // By key, so that one cannot book all the others'.
   std::vector<RateLimit> welcomes_{1024};        // By a hash of the host.
   std::uint64_t welcomes_salt_ = random_word();
-  Watchword watchword_;
-  HelloCookies cookies_{watchword_.word};
+  CookieTag cookie_tag_;
+  HelloCookies cookies_{cookie_tag_.word};
   Bytes hello_reply_;
   Joiner joiner_{kWaitingPieces};
   Rejector rejector_;

@@ -14,7 +14,7 @@ std::uint64_t first_word(const Cookie& cookie) { return *peek<std::uint64_t>(byt
 Cookie HelloCookies::cookie_for(const Key& secret, const Hello& hello, ByteView source) const {
   const ByteView covered = bytes_of(hello).substr(0, offsetof(Hello, cookie));
   Cookie cookie = *peek<Cookie>(bytes_of(derive(secret, "cookie", {covered, source})));
-  std::ranges::copy_backward(watchword_, cookie.end());
+  std::ranges::copy_backward(cookie_tag_, cookie.end());
   return cookie;
 }
 

@@ -6,8 +6,8 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "seal/cookie_tag.h"
 #include "seal/packet.h"
-#include "seal/watchword.h"
 
 namespace tidelock::seal {
 
@@ -23,7 +23,7 @@ class HelloCookies {
   // A cookie is valid for at least one period, which must be longer than any round trip.
   static constexpr Duration kPeriod = 2s;
 
-  explicit HelloCookies(Watchword::Word watchword) : watchword_(watchword) {}
+  explicit HelloCookies(CookieTag::Word cookie_tag) : cookie_tag_(cookie_tag) {}
 
   [[nodiscard]] Cookie issue(const Hello& hello, ByteView source, Instant now);
   // Whether the hello's cookie was issued here for this hello and source, and is still usable.
@@ -40,7 +40,7 @@ class HelloCookies {
   [[nodiscard]] Cookie cookie_for(const Key& secret, const Hello& hello, ByteView source) const;
   void expire(Instant now);
 
-  Watchword::Word watchword_;
+  CookieTag::Word cookie_tag_;
   std::array<Period, 2> periods_;  // The current one, and the one before.
   Instant period_ends_at_;
 };

@@ -20,7 +20,7 @@ enum class Takes : std::uint8_t { kWhole = 1, kPieces = 2, kUnknown = kWhole | k
 
 enum class Cut : std::uint8_t {
   kAtFull,  // So a link that passes a long message has passed a full datagram.
-  kEvenly   // So the pieces of many messages of one even length leave as one train.
+  kEvenly   // So the pieces of many messages of one even length leave as one GSO batch.
 };
 
 // What to send for one message, in order. They point into the buffer that they were sealed into.

@@ -9,14 +9,14 @@ namespace {
 // At any moment the rate is the one that would use up the room in this time. So the rate falls as
 // the room does, and the room lasts for a snapshot of any duration.
 constexpr Duration kRoomLasts = 10s;
-// The last eighth of a journal is kept for the least rate, which is one batch at every tick.
+// The last eighth of a WAL is kept for the least rate, which is one batch at every tick.
 constexpr std::uint64_t kReserveDivisor = 8;
-// The leader's journal alone slows the group by no more than this factor. A leader whose snapshots
-// are stuck then fills its journal, stops answering, and is replaced.
+// The leader's WAL alone slows the group by no more than this factor. A leader whose snapshots are
+// stuck then fills its WAL, stops answering, and is replaced.
 constexpr std::uint64_t kMostSlowdownForLeader = 8;
 constexpr Duration kBurst = 1ms;  // Unused time that later batches may make up for.
 
-std::uint64_t room_in(const JournalSpace& space) {
+std::uint64_t room_in(const WalSpace& space) {
   const std::uint64_t usable = space.bound - space.bound / kReserveDivisor;
   return usable - std::min(usable, space.used);
 }
@@ -27,7 +27,7 @@ void Backpressure::note(ReplicaIndex from, const Votes& votes, const Membership&
                         Instant now) {
   if (std::exchange(group_, group) != group) reports_ = {};
   if (!group.voters[from]) return;
-  reports_[from] = {votes.journal, now};
+  reports_[from] = {votes.wal, now};
   if (votes.view.leader < kMaxReplicas) view_ = std::max(view_, votes.view);
 }
 
@@ -46,18 +46,17 @@ bool Backpressure::charge(std::size_t bytes, Instant now) {
 
 // A minority of followers slows nobody: such a follower stops appending, and catches up later.
 std::optional<std::uint64_t> Backpressure::scarce_room(Instant now) const {
-  std::array<JournalSpace, kMaxReplicas> voters{};  // The rest have no room, and so sort last.
+  std::array<WalSpace, kMaxReplicas> voters{};  // The rest have no room, and so sort last.
   std::size_t count = 0;
   for (const auto& [space, heard_at] : reports_) {
     if (heard_at && now - *heard_at < settings_.timing().outage) voters[count++] = space;
   }
-  if (std::ranges::none_of(voters, &JournalSpace::over_half)) return std::nullopt;
+  if (std::ranges::none_of(voters, &WalSpace::over_half)) return std::nullopt;
 
-  std::ranges::sort(voters, std::greater(), [](const JournalSpace& space) {
-    return std::pair(room_in(space), space.bound);
-  });
-  const JournalSpace& quorum = voters[std::min<std::size_t>(count, group_.majority()) - 1];
-  const JournalSpace& leader = reports_[view_.leader].space;
+  std::ranges::sort(voters, std::greater(),
+                    [](const WalSpace& space) { return std::pair(room_in(space), space.bound); });
+  const WalSpace& quorum = voters[std::min<std::size_t>(count, group_.majority()) - 1];
+  const WalSpace& leader = reports_[view_.leader].space;
   if (!quorum.over_half() && !leader.over_half()) return std::nullopt;
   return std::clamp(room_in(leader), room_in(quorum) / kMostSlowdownForLeader, room_in(quorum));
 }

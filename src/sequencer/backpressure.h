@@ -8,7 +8,7 @@
 
 namespace tidelock::nopaxos {
 
-// Slows the stamping while the journals that a quorum needs are more than half full, so that their
+// Slows the stamping while the WALs that a quorum needs are more than half full, so that their
 // snapshots finish before they are full. Requests wait in the sequencer's queue, where urgent ones
 // go first. Every stamp is still answered promptly, so no failure detector sees a stall.
 class Backpressure {
@@ -23,7 +23,7 @@ class Backpressure {
 
  private:
   struct Report {
-    JournalSpace space;
+    WalSpace space;
     std::optional<Instant> heard_at;
   };
 

@@ -12,13 +12,13 @@ constexpr Duration kSharesTheReaderFor = 30s;
 }  // namespace
 
 void FetchPath::submit(FrontendId from, const Fetch& fetch, const ReplicaSet& alive, Instant now) {
-  if (!reads_.serves() || relay_.certificate() == nullptr) return;
-  const Mark saved = relay_.highest_saved();
-  if (fetch.pull.floor > saved.slot || fetch.pull.query.size() > kMaxRequestBody) return;
+  if (!reads_.serves() || commit_tracker_.certificate() == nullptr) return;
+  const Mark committed = commit_tracker_.highest_committed();
+  if (fetch.pull.floor > committed.slot || fetch.pull.query.size() > kMaxRequestBody) return;
   choose_source(alive, now);
-  if (unanswered_since_ == kNever) awaited_ = saved.slot;
+  if (unanswered_since_ == kNever) awaited_ = committed.slot;
   unanswered_since_ = std::min(unanswered_since_, now);
-  network_.send(replica_node(source_), FetchRequest{session_, from, saved, fetch});
+  network_.send(replica_node(source_), FetchRequest{session_, from, committed, fetch});
 }
 
 // A fetch can take a millisecond, so it is kept from the follower that runs the reads.
@@ -26,7 +26,9 @@ void FetchPath::choose_source(const ReplicaSet& alive, Instant now) {
   const bool failed = unanswered_since_ < now - timing_.timeout;
   if (failed) failed_at_ = now;
   const auto rank = [&](ReplicaIndex replica) {
-    if (replica == relay_.certificate()->view.leader || !relay_.group().voters[replica]) return 0;
+    if (replica == commit_tracker_.certificate()->view.leader ||
+        !commit_tracker_.group().voters[replica])
+      return 0;
     if (!alive[replica] || (failed && replica == source_)) return 1;
     return replica == reads_.reader() && failed_at_ < now - kSharesTheReaderFor ? 2 : 3;
   };
@@ -39,20 +41,20 @@ void FetchPath::choose_source(const ReplicaSet& alive, Instant now) {
   if (std::exchange(source_, best) != best) unanswered_since_ = kNever;
 }
 
-// The follower may know of a later saved slot than we do. No later read must see less.
+// The follower may know of a later committed slot than we do. No later read must see less.
 void FetchPath::receive(ReplicaIndex from, const FetchResult& result) {
   if (result.session != session_ || result.frontend.value >= kMaxFrontends) return;
   if (from == source_ && result.slot >= awaited_) unanswered_since_ = kNever;
   deliver();
-  if (held_.empty() && result.slot <= relay_.highest_saved().slot) {
+  if (held_.empty() && result.slot <= commit_tracker_.highest_committed().slot) {
     links_.send(result.frontend, result.fetched);
-  } else if (held_.size() < kMaxHeldPieces && result.slot <= relay_.stamped()) {
+  } else if (held_.size() < kMaxHeldPieces && result.slot <= commit_tracker_.stamped()) {
     held_.push_back({result, Bytes(result.fetched.pulled.piece)});
   }
 }
 
 void FetchPath::deliver() {
-  for (; !held_.empty() && held_.front().result.slot <= relay_.highest_saved().slot;
+  for (; !held_.empty() && held_.front().result.slot <= commit_tracker_.highest_committed().slot;
        held_.pop_front()) {
     auto& [result, piece] = held_.front();
     result.fetched.pulled.piece = piece;

@@ -14,12 +14,12 @@ namespace tidelock::nopaxos {
 class FetchPath {
  public:
   FetchPath(const Settings& settings, SessionNumber session, Network& network, FrontendLinks& links,
-            const Relay& relay, const ReadPath& reads)
+            const CommitTracker& commit_tracker, const ReadPath& reads)
       : timing_(settings.timing()),
         session_(session),
         network_(network),
         links_(links),
-        relay_(relay),
+        commit_tracker_(commit_tracker),
         reads_(reads) {}
 
   void submit(FrontendId from, const Fetch& fetch, const ReplicaSet& alive, Instant now);
@@ -38,12 +38,12 @@ class FetchPath {
   SessionNumber session_;
   Network& network_;
   FrontendLinks& links_;
-  const Relay& relay_;
+  const CommitTracker& commit_tracker_;
   const ReadPath& reads_;
 
   ReplicaIndex source_ = 0;
   Instant unanswered_since_ = kNever;
-  Slot awaited_;  // Saved by then. A source that answers from an earlier slot is behind.
+  Slot awaited_;  // Committed by then. A source that answers from an earlier slot is behind.
   Instant failed_at_ = Instant::min();  // When a source was last left for its silence.
   std::deque<Held> held_;
 };

@@ -16,7 +16,7 @@ namespace {
 
 constexpr Duration kRemembered = 30s;  // A silent frontend.
 constexpr int kRoundTripSamples = 16;
-constexpr Duration kSavePerShare = 25ms;
+constexpr Duration kCommitPerShare = 25ms;
 constexpr std::size_t kRenewalsPerSlot = 30;
 
 // Four bytes on the wire, and never zero. A list that returns after an outage has a new digest, so
@@ -252,8 +252,8 @@ Duration FrontendDirectory::round_trip(FrontendId frontend) const {
 // raise the share instead. Queues must not raise it, or a flood would feed itself. And one host's
 // shares at all the listed frontends together stay within half of what the log has room for.
 std::uint32_t FrontendDirectory::urgent_share_factor(FrontendId frontend,
-                                                     Duration time_to_save) const {
-  const auto wanted = static_cast<std::size_t>(1 + time_to_save / kSavePerShare);
+                                                     Duration time_to_commit) const {
+  const auto wanted = static_cast<std::size_t>(1 + time_to_commit / kCommitPerShare);
   const auto found = entries_.find(frontend);
   if (wanted == 1 || found == entries_.end() || !found->second.listed) return 1;
   const std::size_t share =

@@ -21,7 +21,7 @@ class FrontendLinks final : public Courier {
   FrontendLinks(SessionNumber session, Network& network) : session_(session), network_(network) {}
 
   // Compact messages wait for cluster version 4, as any new message does.
-  void note_version(ClusterVersion saved) { may_be_compact_ |= saved >= kVersion4; }
+  void note_version(ClusterVersion committed) { may_be_compact_ |= committed >= kVersion4; }
   [[nodiscard]] bool may_be_compact() const { return may_be_compact_; }
   [[nodiscard]] std::optional<Forward> expand(FrontendId from, const CompactForward& compact) {
     return compact_forwards_.expand(from, compact);

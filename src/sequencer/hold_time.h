@@ -9,17 +9,17 @@ namespace tidelock::nopaxos {
 
 // How long a frontend's ordinary window should last (frontend/credit.h). It must cover a call's
 // journey with room to spare, and must not follow the queue that the windows themselves make. That
-// queue waits for execution, which a vote does not wait for. So the journey is the time to save, or
-// the pause between two answers if that is longer. See journal/one-credit-window.md.
+// queue waits for execution, which a vote does not wait for. So the journey is the time to commit,
+// or the pause between two answers if that is longer. See journal/one-credit-window.md.
 class HoldTime {
  public:
   explicit HoldTime(Instant now) : period_began_at_(now), answered_at_(now) {}
 
   // Each moment counts alike, and not each answer: on a machine that keeps stalling, most answers
   // come in the brief times in which it is fast.
-  void note_answer(Duration time_to_save, Instant now) {
+  void note_answer(Duration time_to_commit, Instant now) {
     const Duration pause = now - std::exchange(answered_at_, now);
-    sum_ += std::max(time_to_save, pause) * (pause / 1.0s);
+    sum_ += std::max(time_to_commit, pause) * (pause / 1.0s);
     const Duration period = now - period_began_at_;
     if (period < kPeriod) return;
     period_began_at_ = now;

@@ -28,9 +28,9 @@ class LostBatches {
     last_ = std::max(last_, slot);
     last_at_ = now;
   }
-  // Lost requests come back only once their no-op is saved, however long the disks take. Until then
-  // the last loss counts as no older than `time`.
-  void postpone_until_saved(Instant time, Slot answered) {
+  // Lost requests come back only once their no-op is committed, however long the disks take. Until
+  // then the last loss counts as no older than `time`.
+  void postpone_until_committed(Instant time, Slot answered) {
     if (answered < last_) last_at_ = std::max(last_at_, time);
   }
   // A smaller batch that gets through proves nothing.

@@ -10,7 +10,8 @@ namespace {
 
 constexpr std::size_t kMaxAllowances = 88;  // So that a HeartbeatReply fits a datagram.
 // Ordinary calls may always have 1/N of the rate, so a call that was costly is paid off in time.
-constexpr std::uint32_t kLeastOrdinaryPart = 16;
+// That comes on top of the urgent calls' share, so it must leave room for the error in the demands.
+constexpr std::uint32_t kLeastOrdinaryPart = 32;
 constexpr std::uint32_t kMostUnnamedHosts = 32;  // That count at one frontend.
 
 using Rates = std::vector<std::uint64_t>;

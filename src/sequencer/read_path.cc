@@ -21,12 +21,13 @@ void smooth(std::optional<Duration>& average, Duration sample) {
 }  // namespace
 
 ReadPath::ReadPath(const Settings& settings, SessionNumber session, Network& network,
-                   Courier& courier, const Relay& relay, RequestQueue& queue, Instant began_at)
+                   Courier& courier, const CommitTracker& commit_tracker, RequestQueue& queue,
+                   Instant began_at)
     : settings_(settings),
       session_(session),
       network_(network),
       courier_(courier),
-      relay_(relay),
+      commit_tracker_(commit_tracker),
       queue_(queue),
       began_at_(began_at) {}
 
@@ -44,7 +45,7 @@ RequestCounts ReadPath::submit(const ByPriority<ByteView>& requests, Confinement
 }
 
 RequestCounts ReadPath::finished() {
-  const RequestCounts& answered = relay_.answered_requests();
+  const RequestCounts& answered = commit_tracker_.answered_requests();
   writers_.forget_answered(queue_.pushed().ordinary, answered.ordinary);
   for (; !receipts_.empty(); receipts_.pop_front(), ++finished_receipts_) {
     if (receipts_.front().logged > answered.ordinary || receipts_.front().batch > finished_) break;
@@ -92,7 +93,8 @@ void ReadPath::add(ByteView read) {
 void ReadPath::receive(ReplicaIndex from, const Votes& votes, Instant now) {
   if (votes.session != session_) return;
   confirmations_.note(from, votes.view, std::min(votes.heard, clock_));
-  if (std::exchange(saved_, relay_.saved()) != relay_.saved()) saved_at_ = now;
+  if (std::exchange(committed_, commit_tracker_.committed()) != commit_tracker_.committed())
+    committed_at_ = now;
 }
 
 void ReadPath::receive(ReplicaIndex from, const Confirmation& confirmation) {
@@ -118,14 +120,14 @@ void ReadPath::receive(ReplicaIndex from, const ReadResults& results, Instant no
 }
 
 void ReadPath::deliver(Instant now, Events& events) {
-  if (sent_ == 0 || relay_.certificate() == nullptr) return;
-  Certificate certificate = *relay_.certificate();
-  const Duration confirmed = confirmations_.confirmed(certificate.view, relay_.group());
+  if (sent_ == 0 || commit_tracker_.certificate() == nullptr) return;
+  Certificate certificate = *commit_tracker_.certificate();
+  const Duration confirmed = confirmations_.confirmed(certificate.view, commit_tracker_.group());
   for (std::size_t index = 0; index < sent_ && batches_[index].clock <= confirmed; ++index) {
     Batch& batch = batches_[index];
     if (batch.parts.empty()) continue;
     std::erase_if(batch.parts, [&](const Part& part) {
-      // The follower may know of a later saved slot than we do. No later read must see less.
+      // The follower may know of a later committed slot than we do. No later read must see less.
       if (part.slot > certificate.votes.front().mark.slot) return false;
       certificate.slot = part.slot;
       courier_.deliver(certificate, part.outputs);
@@ -150,35 +152,38 @@ void ReadPath::advance(const Pace& pace, Agenda& agenda, Events& events) {
   // Reads go back to the log once they are much slower than usual, or than the log. Nothing holds
   // the group to a follower's pace, so at full load one that also reads falls ever further behind.
   const Duration longest = std::min(timing_.timeout + 4 * usual_time(),
-                                    timing_.heartbeat + 3 * relay_.usual_time_to_save());
+                                    timing_.heartbeat + 3 * commit_tracker_.usual_time_to_commit());
   if (sent_ > 0 && agenda.reached(batches_.front().began_at + longest)) {
     closed_until_ = now + timing_.calm;
     usual_time_.reset();
   }
   serves_ = pace.serves && !settings_.logs_reads;
   const bool works = serves_ && now >= closed_until_;
-  open_ = works && relay_.certificate() != nullptr;
+  open_ = works && commit_tracker_.certificate() != nullptr;
   if (batches_.empty()) return;
   if (!works) {
     agenda.continue_at_once();
     return log_all(events);
   }
-  if (!open_) return;  // A new view has yet to save a slot.
+  if (!open_) return;  // A new view has yet to commit a slot.
   send_again(agenda, events);
   send_new(pace, agenda);
   ask_to_confirm(pace, agenda);
 }
 
-Duration ReadPath::usual_time() const { return usual_time_.value_or(relay_.least_time_to_save()); }
+Duration ReadPath::usual_time() const {
+  return usual_time_.value_or(commit_tracker_.least_time_to_commit());
+}
 
-Duration ReadPath::patience(unsigned attempts) const {
+Duration ReadPath::timeout(unsigned attempts) const {
   return std::max(settings_.min_retry, 2 * usual_time()) * (1 << std::min(attempts - 1, 8U));
 }
 
-// A follower whose vote is in the certificate has the saved log, and is near. The reads stay with
-// one such follower, since the others execute only at each Sync and would first have to catch up.
+// A follower whose vote is in the certificate has the committed log, and is near. The reads stay
+// with one such follower, since the others execute only at each Sync and would first have to catch
+// up.
 void ReadPath::choose_reader(std::optional<ReplicaIndex> failed, Instant now) {
-  const Certificate& certificate = *relay_.certificate();
+  const Certificate& certificate = *commit_tracker_.certificate();
   if (std::ranges::count(certificate.votes, reader_, &Vote::replica) > 0) reader_voted_at_ = now;
   if (reader_ && reader_ != failed && reader_ != certificate.view.leader &&
       now - reader_voted_at_ < timing_.timeout) {
@@ -191,7 +196,7 @@ void ReadPath::choose_reader(std::optional<ReplicaIndex> failed, Instant now) {
   }
   // The certificate of a group of three names only one follower.
   for (ReplicaIndex other = 0; other < kMaxReplicas && reader_ == failed; ++other) {
-    if (other != certificate.view.leader && relay_.group().voters[other]) reader_ = other;
+    if (other != certificate.view.leader && commit_tracker_.group().voters[other]) reader_ = other;
   }
 }
 
@@ -205,12 +210,12 @@ void ReadPath::send_new(const Pace& pace, Agenda& agenda) {
   choose_reader(std::nullopt, now);
   for (; sent_ < batches_.size(); ++sent_) {
     Batch& batch = batches_[sent_];
-    batch.saved = relay_.highest_saved();
+    batch.committed = commit_tracker_.highest_committed();
     batch.clock = clock_;
     batch.began_at = now;
     send(sent_, now);
   }
-  agenda.continue_by(now + patience(1));
+  agenda.continue_by(now + timeout(1));
 }
 
 void ReadPath::send_again(Agenda& agenda, Events& events) {
@@ -219,12 +224,12 @@ void ReadPath::send_again(Agenda& agenda, Events& events) {
     const Batch& batch = batches_[index];
     if (batch.missing == 0 || batch.attempts == kMaxReadAttempts) continue;
     const bool lost = batch.sending < answered_sending_[batch.reader];
-    if (!lost && !agenda.reached(batch.sent_at + patience(batch.attempts))) continue;
+    if (!lost && !agenda.reached(batch.sent_at + timeout(batch.attempts))) continue;
     const bool blames_reader = !lost && batch.attempts > 1;
     choose_reader(blames_reader ? std::optional(batch.reader) : std::nullopt, now);
     events.count(Event::kReadSentAgain, std::popcount(batch.missing));
     send(index, now);
-    agenda.continue_by(now + patience(batch.attempts));
+    agenda.continue_by(now + timeout(batch.attempts));
   }
 }
 
@@ -234,32 +239,35 @@ void ReadPath::send(std::size_t index, Instant now) {
   batch.reader = reader_.value_or(0);
   batch.sent_at = now;
   batch.sending = ++sendings_;
-  network_.send(replica_node(batch.reader), ReadBatch{session_, finished_ + (index + 1),
-                                                      batch.saved, batch.missing, batch.requests});
+  network_.send(
+      replica_node(batch.reader),
+      ReadBatch{session_, finished_ + (index + 1), batch.committed, batch.missing, batch.requests});
 }
 
 // One confirmation serves every batch up to its clock, and so makes up for any that was lost.
 void ReadPath::ask_to_confirm(const Pace& pace, Agenda& agenda) {
   if (sent_ == 0) return;
-  const Duration confirmed = confirmations_.confirmed(relay_.certificate()->view, relay_.group());
+  const Duration confirmed =
+      confirmations_.confirmed(commit_tracker_.certificate()->view, commit_tracker_.group());
   const Batch& last = batches_[sent_ - 1];
   if (last.clock <= confirmed) return;
   const Batch& first =
       *std::ranges::find_if(batches_, [&](const Batch& batch) { return batch.clock > confirmed; });
   const bool again = asked_clock_ >= last.clock;
-  if (again && !agenda.reached(asked_at_ + patience(asks_))) return;
+  if (again && !agenda.reached(asked_at_ + timeout(asks_))) return;
   if (!again && pace.stamped_at >= last.began_at) {
     const Duration worth = std::max(kWorthAsking, pace.linger);
-    const bool quick_disks = relay_.usual_time_to_save() - round_trip_.value_or(0ns) < worth;
+    const bool quick_disks =
+        commit_tracker_.usual_time_to_commit() - round_trip_.value_or(0ns) < worth;
     const Instant votes_at =
-        quick_disks ? first.began_at + 2 * relay_.usual_time_to_save() : saved_at_;
+        quick_disks ? first.began_at + 2 * commit_tracker_.usual_time_to_commit() : committed_at_;
     if (!agenda.reached(std::max(asked_at_, votes_at) + worth)) return;
   }
   network_.multicast(ConfirmRequest{session_, clock_});
   asked_clock_ = clock_;
   asked_at_ = agenda.now();
   asks_ = again ? asks_ + 1 : 1;
-  agenda.continue_by(asked_at_ + patience(asks_));
+  agenda.continue_by(asked_at_ + timeout(asks_));
 }
 
 // The log's path has the failure detector behind it, so a lasting fault is found and mended there.

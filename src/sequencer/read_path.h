@@ -4,14 +4,15 @@
 #include <optional>
 #include <vector>
 
+#include "sequencer/commit_tracker.h"
 #include "sequencer/confirmations.h"
 #include "sequencer/recent_writers.h"
-#include "sequencer/relay.h"
 #include "sequencer/request_queue.h"
 
 namespace tidelock::nopaxos {
 
-// Takes the reads out of the frontends' requests, and has a follower run them on its saved state.
+// Takes the reads out of the frontends' requests, and has a follower run them on its committed
+// state.
 // A result leaves once a quorum has confirmed the view after the read came. Whatever cannot be done
 // this way goes through the log. docs/internals/reads.md has the rules, and spec/reads.pml is the
 // model.
@@ -25,7 +26,7 @@ class ReadPath {
   };
 
   ReadPath(const Settings& settings, SessionNumber session, Network& network, Courier& courier,
-           const Relay& relay, RequestQueue& queue, Instant began_at);
+           const CommitTracker& commit_tracker, RequestQueue& queue, Instant began_at);
 
   // Takes a Forward's requests. They are all answered when finished() has reached what it returns.
   RequestCounts submit(const ByPriority<ByteView>& requests, Confinement confinement,
@@ -40,7 +41,7 @@ class ReadPath {
   // Call it at the end of every turn, since it must know each clock that a replica may echo.
   void advance(const Pace& pace, Agenda& agenda, Events& events);
 
-  // No client has sent a request for some seconds. So no live waiter is in any line.
+  // No client has sent a request for some seconds. So no live waiter is in any wait queue.
   [[nodiscard]] bool idle() const { return idle_; }
   // Writes are being answered.
   [[nodiscard]] bool serves() const { return serves_; }
@@ -60,7 +61,7 @@ class ReadPath {
     std::vector<Part> parts;
 
     // These three are set when it is first sent, after its last read has come.
-    Mark saved;
+    Mark committed;
     Duration clock{};
     Instant began_at;
 
@@ -81,7 +82,7 @@ class ReadPath {
   void add(ByteView read);
   [[nodiscard]] ReadBatchNumber last_batch() const { return finished_ + batches_.size(); }
   [[nodiscard]] Duration usual_time() const;
-  [[nodiscard]] Duration patience(unsigned attempts) const;
+  [[nodiscard]] Duration timeout(unsigned attempts) const;
   void choose_reader(std::optional<ReplicaIndex> failed, Instant now);
   void send_new(const Pace& pace, Agenda& agenda);
   void send_again(Agenda& agenda, Events& events);
@@ -94,7 +95,7 @@ class ReadPath {
   SessionNumber session_;
   Network& network_;
   Courier& courier_;
-  const Relay& relay_;
+  const CommitTracker& commit_tracker_;
   RequestQueue& queue_;
   Instant began_at_;
 
@@ -113,7 +114,7 @@ class ReadPath {
   std::uint64_t finished_receipts_ = 0;
 
   std::optional<ReplicaIndex> reader_;
-  Instant reader_voted_at_;       // When it was last among the first to save a slot.
+  Instant reader_voted_at_;       // When it was last among the first to commit a slot.
   Instant round_at_ = began_at_;  // When new batches were last sent.
   std::uint64_t sendings_ = 0;
   // For each replica, the latest sending that it has answered. It answers in order.
@@ -126,8 +127,8 @@ class ReadPath {
   Duration asked_clock_{};
   Instant asked_at_ = began_at_;
   unsigned asks_ = 0;  // For that clock.
-  Slot saved_;
-  Instant saved_at_ = began_at_;
+  Slot committed_;
+  Instant committed_at_ = began_at_;
 };
 
 }  // namespace tidelock::nopaxos

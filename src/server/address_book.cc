@@ -9,7 +9,7 @@
 #include "config/members.h"
 #include "net/clock.h"
 #include "net/udp_socket.h"
-#include "server/charter.h"
+#include "server/config_fingerprint.h"
 #include "server/process/log.h"
 #include "storage/checksum.h"
 
@@ -46,9 +46,11 @@ AddressesDigest digest_addresses(const config::Config& config) {
   return digest;
 }
 
-AddressBook::AddressBook(config::Config config, const std::optional<net::Address>& local)
-    : file_(config),
-      config_(std::move(config)),
+AddressBook::AddressBook(config::Config file, const std::optional<net::Address>& local,
+                         nopaxos::MemberList list)
+    : file_(std::move(file)),
+      list_(std::move(list)),
+      config_(config::with_members(file_, list_)),
       members_(members_of(config_)),
       resolver_(names_of(members_, config_),
                 {.interval = kLookupInterval,
@@ -85,7 +87,7 @@ void AddressBook::follow(const nopaxos::MemberList& list) {
 void AddressBook::adopt_file() {
   try {
     const config::Config latest = reading_.get();
-    if (identity_of(latest) != identity_of(config_)) throw Error("{}", kCharterRule);
+    if (identity_of(latest) != identity_of(config_)) throw Error("{}", kConfigFingerprintRule);
     if (latest.members_version > file_.members_version) file_ = latest;
     for (const Member member : members_of(file_)) {
       if (!exists(member, latest) || id_of(member, latest) != id_of(member, file_)) continue;

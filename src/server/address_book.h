@@ -29,7 +29,8 @@ class AddressBook {
   static constexpr Duration kFirstLookupsTimeout = 2s;
 
   // With `local`, it has only the addresses that a socket there can reach: those of its family.
-  explicit AddressBook(config::Config config, const std::optional<net::Address>& local = {});
+  explicit AddressBook(config::Config file, const std::optional<net::Address>& local = {},
+                       nopaxos::MemberList list = {});
 
   // Takes in new addresses, without waiting, and logs the changes. False if there were none.
   bool poll();

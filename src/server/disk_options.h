@@ -4,7 +4,7 @@
 
 #include "config/config.h"
 #include "seal/key_file.h"
-#include "server/charter.h"
+#include "server/config_fingerprint.h"
 #include "storage/posix/posix_disk.h"
 
 namespace tidelock::server {

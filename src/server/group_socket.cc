@@ -8,19 +8,19 @@
 
 namespace tidelock::server {
 
-GroupSocket::GroupSocket(const net::Address& group, const net::Address& local, Duration patience,
+GroupSocket::GroupSocket(const net::Address& group, const net::Address& local, Duration timeout,
                          net::Poller& poller, std::uint64_t token)
     : group_(group),
       local_(local),
-      patience_(patience),
+      timeout_(timeout),
       poller_(poller),
       token_(token),
-      rejoin_at_(net::now() + patience) {
+      rejoin_at_(net::now() + timeout) {
   join();
 }
 
 void GroupSocket::heard(Instant now) {
-  rejoin_at_ = now + patience_;
+  rejoin_at_ = now + timeout_;
   vain_joins_ = 0;
 }
 
@@ -37,13 +37,13 @@ void GroupSocket::rejoin_if_silent(Instant now) {
     log::warn("multicast group lost", {{"why", error.what()}});
     vain_joins_ = 0;
   }
-  rejoin_at_ = net::now() + patience_ * (1U << vain_joins_);
+  rejoin_at_ = net::now() + timeout_ * (1U << vain_joins_);
 }
 
 void GroupSocket::join() {
   net::UdpSocket socket = net::UdpSocket::member_of(group_, local_);
   socket.enlarge_buffers();
-  socket.accept_trains();
+  socket.accept_gro_batches();
   poller_.watch(socket.fd(), token_);
   socket_ = std::move(socket);
 }

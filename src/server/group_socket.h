@@ -13,7 +13,7 @@ namespace tidelock::server {
 class GroupSocket {
  public:
   // Joins on the interface that has `local`, and has `poller` watch under `token`. Throws Error.
-  GroupSocket(const net::Address& group, const net::Address& local, Duration patience,
+  GroupSocket(const net::Address& group, const net::Address& local, Duration timeout,
               net::Poller& poller, std::uint64_t token);
 
   // Null while no interface has the address.
@@ -29,7 +29,7 @@ class GroupSocket {
 
   const net::Address group_;
   const net::Address local_;
-  const Duration patience_;
+  const Duration timeout_;
   net::Poller& poller_;
   const std::uint64_t token_;
   std::optional<net::UdpSocket> socket_;

@@ -6,7 +6,7 @@
 
 namespace tidelock::server {
 
-// The latest member list that a server knows to be saved. Replicas read it in their logs, and
+// The latest member list that a server knows to be committed. Replicas read it in their logs, and
 // replicas and sequencers keep telling it to their peers. So every server learns the addresses of
 // new members, whatever its file says, and a removed server learns that it should stop.
 //

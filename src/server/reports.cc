@@ -6,12 +6,12 @@
 namespace tidelock::server {
 
 std::uint64_t Drops::total() const {
-  return std::accumulate(by_cause.begin(), by_cause.end(), other_charter);
+  return std::accumulate(by_cause.begin(), by_cause.end(), other_config);
 }
 
 Drops& Drops::operator+=(const Drops& more) {
   for (std::size_t i = 0; i < by_cause.size(); ++i) by_cause[i] += more.by_cause[i];
-  other_charter += more.other_charter;
+  other_config += more.other_config;
   return *this;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "leases/principal.h"
+#include "leases/operations/principal.h"
 #include "net/entropy.h"
 #include "server/date.h"
 

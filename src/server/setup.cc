@@ -23,10 +23,11 @@ Launch Invocation::launch() const {
 
 Setup::Setup(const Invocation& given)
     : invocation(given),
-      config(config::with_members(config::load(given.config_file), given.members)),
+      file(config::with_moves(config::load(given.config_file), given.moves)),
+      config(config::with_members(file, given.members)),
       advertised(given.binding.advertised_to_peers(address_of(given.member, config))),
       address(given.binding.for_peers(advertised)),
-      charter(charter_of(config)),
+      config_fingerprint(config_fingerprint_of(config)),
       keys(config.cluster_key, given.member.role == Member::Role::kProxy
                                    ? seal::KeyRole::kProxy
                                    : seal::KeyRole::kCluster) {
@@ -61,11 +62,11 @@ Intake Setup::peer_intake() const {
     }
     return std::nullopt;
   };
-  return {faults(), station_of(self()), 0, locate, net::Inbox::for_trains()};
+  return {faults(), station_of(self()), 0, locate, net::Inbox::for_gro_batches()};
 }
 
 ProcessReport Setup::report(const Drops& drops, const seal::RoleKeys& keyring) const {
-  return {static_cast<std::uint32_t>(::getpid()), charter, keyring.fingerprint, drops,
+  return {static_cast<std::uint32_t>(::getpid()), config_fingerprint, keyring.fingerprint, drops,
           this_build()};
 }
 

@@ -3,8 +3,10 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "config/config.h"
+#include "config/members.h"
 #include "net/faults.h"
 #include "nopaxos/state_machine.h"
 #include "seal/key_watch.h"
@@ -25,7 +27,8 @@ struct Invocation {
   std::string fault_board;        // Empty, except under the bench and the tests.
   nopaxos::MemberList members{};  // For a spare, which its file may not list as a replica.
   Binding binding{};
-  Vitals* vitals = nullptr;  // If a supervisor probes this process.
+  Vitals* vitals = nullptr;           // If a supervisor probes this process.
+  std::vector<config::Move> moves{};  // For a spare, whose file may have missed them.
 
   [[nodiscard]] Launch launch() const;
 };
@@ -47,12 +50,13 @@ struct Setup {
   [[nodiscard]] ProcessReport report(const Drops& drops, const seal::RoleKeys& keyring) const;
 
   Invocation invocation;
-  config::Config config;
+  config::Config file;
+  config::Config config;               // `file`, with the invocation's members.
   net::Address advertised;             // Where the other servers send to.
   net::Address address;                // Where it listens for them.
   net::Address advertised_to_clients;  // These two only for a sequencer or a proxy.
   net::Address client_address;
-  Charter charter;
+  ConfigFingerprint config_fingerprint;
   seal::KeyringWatch keys;  // Each port follows the file with a copy of its own.
   std::optional<net::FaultBoard> board;
 };

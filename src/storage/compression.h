@@ -1,4 +1,4 @@
-// LZ4, for the journal and the snapshots of a large state. See journal/slow-spells.md.
+// LZ4, for the WAL and the snapshots of a large state. See journal/slow-spells.md.
 #pragma once
 
 #include <cstddef>

@@ -23,7 +23,7 @@ constexpr std::uint64_t whole_pages(std::uint64_t bytes) {
 }
 
 // A queue of writes that are done one at a time, in order. Lanes do not wait for each other.
-enum class Lane : std::uint8_t { kJournal, kPreparation, kSnapshot };
+enum class Lane : std::uint8_t { kWal, kPreparation, kSnapshot };
 inline constexpr std::size_t kLanes = 3;
 
 // What is durable, the file's name included, once a write has finished.
@@ -67,7 +67,7 @@ class Disk {
   virtual Ticket submit(Lane lane, DiskWrite write) = 0;
   // The lane's latest finished write. Throws an Error, for ever, once one of its writes has failed.
   [[nodiscard]] virtual Ticket finished(Lane lane) = 0;
-  // Snapshots are written this many times as fast as usual, though that slows the journal.
+  // Snapshots are written this many times as fast as usual, though that slows the WAL.
   virtual void hurry_snapshots(double /*haste*/) {}
 
   [[nodiscard]] virtual std::optional<Marker> marker() = 0;

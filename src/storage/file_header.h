@@ -21,7 +21,7 @@ using SnapshotNumber = Ordinal<struct SnapshotNumberTag>;
 
 struct SegmentHeader {
   SegmentNumber number;
-  SegmentNumber oldest;  // The journal begins there. Files with lower numbers are free.
+  SegmentNumber oldest;  // The WAL begins there. Files with lower numbers are free.
   Link previous;         // The last frame before this segment.
   Salt salt;
 };

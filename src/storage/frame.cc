@@ -19,7 +19,7 @@ struct StoredHead {
   Run run;
   nopaxos::WriteNumber write;
   std::uint16_t flags = 0;  // `completes_write`, one bit for each voucher, and kCompressed.
-  nopaxos::Standing standing;
+  nopaxos::HardState hard_state;
   nopaxos::Slot keep;
   nopaxos::Slot snapshot;
 };
@@ -39,12 +39,12 @@ StoredHead pack_head(const FrameHead& head) {
   for (std::size_t place = 0; place < head.vouchers.size(); ++place) {
     if (head.vouchers[place]) flags |= 2U << place;
   }
-  return {head.run, head.write, flags, head.standing, head.keep, head.snapshot};
+  return {head.run, head.write, flags, head.hard_state, head.keep, head.snapshot};
 }
 
 FrameHead unpack_head(const StoredHead& stored) {
-  const auto& [run, write, flags, standing, keep, snapshot] = stored;
-  FrameHead head{run, write, (flags & 1U) != 0, standing, keep, snapshot};
+  const auto& [run, write, flags, hard_state, keep, snapshot] = stored;
+  FrameHead head{run, write, (flags & 1U) != 0, hard_state, keep, snapshot};
   for (std::size_t place = 0; place < head.vouchers.size(); ++place) {
     head.vouchers[place] = (flags & 2U << place) != 0;
   }

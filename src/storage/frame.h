@@ -1,4 +1,4 @@
-// The unit of the journal. A write is one frame, or several if it might not fit its segment.
+// The unit of the WAL. A write is one frame, or several if it might not fit its segment.
 #pragma once
 
 #include <cstddef>
@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "protocol/batch.h"
-#include "protocol/journal.h"
+#include "protocol/wal.h"
 #include "storage/checksum.h"
 #include "storage/marker.h"
 
@@ -19,9 +19,9 @@ struct FrameHead {
   Run run;
   nopaxos::WriteNumber write;
   bool completes_write = false;
-  nopaxos::Standing standing;
+  nopaxos::HardState hard_state;
   nopaxos::Slot keep;  // The frame's entries follow this slot.
-  // The standing relies on a snapshot that reaches this slot. The journal's own entries up to there
+  // The hard state relies on a snapshot that reaches this slot. The WAL's own entries up to there
   // may be from a log that the snapshot replaced.
   nopaxos::Slot snapshot;
   nopaxos::ReplicaSet vouchers{};  // Only in format 12. See nopaxos::DiskEvidence.

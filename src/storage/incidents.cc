@@ -55,7 +55,7 @@ std::optional<bool> shows_trust(Disk& disk, const Found<SegmentHeader>& segment)
   ByteView rest = ByteView(*bytes).substr(kHeaderBytes);
   Link link = segment.header.previous;
   while (const std::optional<Frame> frame = get_frame(rest, segment.header.salt, link)) {
-    if (frame->head.standing.trust != nopaxos::Trust::kLost) return true;
+    if (frame->head.hard_state.trust != nopaxos::Trust::kLost) return true;
     rest.remove_prefix(frame->size);
     link = frame->link;
   }
@@ -140,7 +140,7 @@ void Incidents::go_back(const Incident& incident, const Inventory& all) {
     }
   };
   restore(all.snapshots, incident.last_snapshot, kSnapshotFile);
-  restore(all.segments, incident.last_segment, kJournalFile);
+  restore(all.segments, incident.last_segment, kWalFile);
   for (const std::string& file : later) {
     if (!file.starts_with(kDamagedFile)) disk_.rename(file, name_aside(file, disk_.files()));
   }

@@ -8,7 +8,7 @@
 namespace tidelock::storage {
 namespace {
 
-// Far more than a journal can have, and less than a date such as 270105.
+// Far more than a WAL can have, and less than a date such as 270105.
 constexpr std::size_t kMaxFiles = 200'000;
 
 std::string file_name(std::string_view kind, std::size_t index) {
@@ -51,7 +51,7 @@ Error foreign_file(const Disk& disk, const Found<FileHeader>& found, const Owner
 
 Inventory take_inventory(Disk& disk, const Owner& owner, const std::vector<std::string>& kept) {
   std::vector<Found<FileHeader>> headers;
-  Inventory inventory{take_shelf<SegmentHeader>(disk, kJournalFile, kept, headers),
+  Inventory inventory{take_shelf<SegmentHeader>(disk, kWalFile, kept, headers),
                       take_shelf<SnapshotHeader>(disk, kSnapshotFile, kept, headers)};
   for (const auto& found : headers) {
     inventory.version = std::max(inventory.version, found.header.version);
@@ -61,7 +61,7 @@ Inventory take_inventory(Disk& disk, const Owner& owner, const std::vector<std::
     if (header.owner.replica != owner.replica) throw foreign_file(disk, found, owner);
     if (header.owner.cluster == owner.id_at(header.version)) continue;
     if (header.version == inventory.version) throw foreign_file(disk, found, owner);
-    inventory.of_other_charter = found;
+    inventory.of_other_config = found;
   }
   return inventory;
 }

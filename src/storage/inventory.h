@@ -12,7 +12,7 @@
 
 namespace tidelock::storage {
 
-inline constexpr std::string_view kJournalFile = "journal-";
+inline constexpr std::string_view kWalFile = "journal-";
 inline constexpr std::string_view kSnapshotFile = "snapshot-";
 inline constexpr std::string_view kDamagedFile = "damaged-";  // Set aside by recovery.
 
@@ -44,7 +44,7 @@ struct Inventory {
   nopaxos::ClusterVersion version = nopaxos::kVersion1;  // The highest of any file.
   // A file of version 1 that was written under other limits or members than those in the
   // configuration file. That is harmless only if a later file has superseded what it holds.
-  std::optional<Found<FileHeader>> of_other_charter{};
+  std::optional<Found<FileHeader>> of_other_config{};
 
   [[nodiscard]] bool empty() const { return segments.files.empty() && snapshots.files.empty(); }
 };

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "base/strong.h"
-#include "protocol/journal.h"
+#include "protocol/wal.h"
 
 namespace tidelock::storage {
 
-// The checksum of a journal frame. Each is seeded with the one before, so it names a whole history.
+// The checksum of a WAL frame. Each is seeded with the one before, so it names a whole history.
 using Link = Opaque<struct LinkTag>;
 
 // The last write of a verified replica that was reported as synced. It outlives the process but not
@@ -20,7 +20,7 @@ struct Marker {
   nopaxos::MarkedLog log{};
 
   // Whether the same disk has gone on elsewhere, so that it may have trimmed the marked write.
-  [[nodiscard]] bool is_behind(const nopaxos::Standing& disk) const {
+  [[nodiscard]] bool is_behind(const nopaxos::HardState& disk) const {
     return disk.generation.value == generation.value && disk.promised.number > promised;
   }
 };

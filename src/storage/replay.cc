@@ -75,7 +75,7 @@ class Replayer {
       }
     }
     if (!replay_.damage.empty()) replay_.end.tail.reset();
-    if (marker_ && !replay_.has_marked_write && marker_->is_behind(replay_.state.standing)) {
+    if (marker_ && !replay_.has_marked_write && marker_->is_behind(replay_.state.hard_state)) {
       replay_.has_unmarked_run = true;
     }
     replay_.state.entries.assign(std::move_iterator(entries_.begin()),
@@ -110,12 +110,12 @@ class Replayer {
       replay_.abandoned.push_back(file);
       return;
     }
-    JournalEnd& end = replay_.end;
+    WalEnd& end = replay_.end;
     end.segments.push_back({.file = file, .number = header.number});
     end.link = header.previous;
     for (std::uint64_t offset = kHeaderBytes; Frame & frame : contents->frames) {
       const nopaxos::Slot keep = frame.head.keep;
-      JournalIndex::Extent place{
+      WalIndex::Extent place{
           keep, keep + frame.entries.size(), file, offset, frame.size, header.salt, end.link};
       offset += frame.size;
       take(std::move(frame), std::move(place));
@@ -129,8 +129,8 @@ class Replayer {
     }
   }
 
-  void take(Frame frame, JournalIndex::Extent place) {
-    JournalEnd& end = replay_.end;
+  void take(Frame frame, WalIndex::Extent place) {
+    WalEnd& end = replay_.end;
     if (frame.head.write != end.write) unfinished_.clear();  // A crash cut that write short.
     end.write = frame.head.write;
     end.link = frame.link;
@@ -174,7 +174,7 @@ class Replayer {
     for (nopaxos::LoggedEntry& logged : frame.entries) {
       bytes_ += memory_of(entries_.emplace_back(std::move(logged)));
     }
-    replay_.state.standing = frame.head.standing;
+    replay_.state.hard_state = frame.head.hard_state;
     replay_.snapshot = frame.head.snapshot;
     replay_.state.vouchers = frame.head.vouchers;
   }
@@ -183,7 +183,7 @@ class Replayer {
 
   void archive_down_to(std::uint64_t bytes) {
     for (; bytes_ > bytes && entries_.size() > 1; entries_.pop_front()) {
-      if (replay_.last_archived() >= replay_.state.standing.sync_point) return;
+      if (replay_.last_archived() >= replay_.state.hard_state.sync_point) return;
       bytes_ -= memory_of(entries_.front());
       replay_.state.archived.push_back(as_archived(entries_.front()));
     }
@@ -197,15 +197,15 @@ class Replayer {
   Run marked_run_;
   Run last_run_;
   Replay replay_;
-  std::vector<std::pair<Frame, JournalIndex::Extent>> unfinished_;
+  std::vector<std::pair<Frame, WalIndex::Extent>> unfinished_;
   std::deque<std::future<std::optional<SegmentContents>>> reading_;
 };
 
 }  // namespace
 
-Replay replay_journal(Disk& disk, const Shelf<SegmentHeader>& shelf,
-                      const std::optional<Marker>& marker,
-                      std::optional<std::uint64_t> resident_bytes) {
+Replay replay_wal(Disk& disk, const Shelf<SegmentHeader>& shelf,
+                  const std::optional<Marker>& marker,
+                  std::optional<std::uint64_t> resident_bytes) {
   return Replayer(disk, marker, resident_bytes).run(shelf);
 }
 

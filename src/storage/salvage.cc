@@ -194,8 +194,8 @@ class Salvager {
       return;
     }
     const std::optional<Marker>& noted = earlier_.marker;
-    const bool is_behind = noted && !has_marked_write_ && noted->is_behind(head_->standing);
-    const Verdict verdict = judge({.on_disk = head_->standing.trust,
+    const bool is_behind = noted && !has_marked_write_ && noted->is_behind(head_->hard_state);
+    const Verdict verdict = judge({.on_disk = head_->hard_state.trust,
                                    .marker = noted,
                                    .has_marked_write = has_marked_write_,
                                    .has_unmarked_run = has_unmarked_run_ || is_behind});
@@ -211,23 +211,23 @@ class Salvager {
     // A reboot since the incident has erased the marker, and the disk may have been changed then.
     const std::optional<Marker> marker = disk_.marker();
     const bool owns_marker = has_marked_write_ && marker && marker->link == noted->link;
-    nopaxos::Standing standing = head_->standing;
-    standing.trust = owns_marker && !has_strays ? verdict.trust : Trust::kUnproven;
-    salvage_.last_write = {standing, head_->vouchers, ending(*head_), owns_marker,
+    nopaxos::HardState hard_state = head_->hard_state;
+    hard_state.trust = owns_marker && !has_strays ? verdict.trust : Trust::kUnproven;
+    salvage_.last_write = {hard_state, head_->vouchers, ending(*head_), owns_marker,
                            earlier_.inventory.version};
   }
 
   [[nodiscard]] nopaxos::LogEnding ending(const FrameHead& head) const {
     nopaxos::LogEnding log{.last = std::max(last_, head.snapshot),
-                           .saved = head.standing.sync_point,
-                           .origin = head.standing.origin,
+                           .committed = head.hard_state.sync_point,
+                           .origin = head.hard_state.origin,
                            .birth = first_session_.value_or(nopaxos::Mark{}).digest};
     for (const auto& [file, header] : earlier_.inventory.snapshots.found) {
       const nopaxos::Prefix& prefix = header.prefix;
       if (prefix.origin == log.origin && prefix.birth != nopaxos::Digest{})
         log.birth = prefix.birth;
     }
-    // The journal's own entries up to its snapshot may be from a log that the snapshot replaced.
+    // The WAL's own entries up to its snapshot may be from a log that the snapshot replaced.
     const auto found = salvage_.entries.find(last_);
     if (last_ > head.snapshot && last_ >= written_since_hole_ && found != salvage_.entries.end()) {
       log.digest = found->second.prefix.mark.digest;

@@ -1,4 +1,4 @@
-// Reads a damaged journal past its damage. Every frame has the whole standing, and every entry has
+// Reads a damaged WAL past its damage. Every frame has the whole hard state, and every entry has
 // the digest of the log up to it, so the last frames alone say what the disk had promised and
 // logged. All depends on knowing that they are the last.
 #pragma once
@@ -14,10 +14,10 @@ namespace tidelock::storage {
 
 // What a start would have found without the damage.
 struct LastWrite {
-  nopaxos::Standing standing;  // Its trust is the verdict, and is not kLost.
+  nopaxos::HardState hard_state;  // Its trust is the verdict, and is not kLost.
   nopaxos::ReplicaSet vouchers{};
   nopaxos::LogEnding log;
-  bool owns_marker = false;  // The machine's marker names a write in this journal.
+  bool owns_marker = false;  // The machine's marker names a write in this WAL.
   nopaxos::ClusterVersion version = nopaxos::kVersion1;
 };
 

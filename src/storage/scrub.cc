@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kPausePerByte = 1us;
 constexpr Duration kLeastPause = 500ms;
-constexpr std::size_t kMostBlankedPerRound = 8;  // Each takes a sync, which delays the journal.
+constexpr std::size_t kMostBlankedPerRound = 8;  // Each takes a sync, which delays the WAL.
 
 bool is_whole(Disk& disk, const Segment& segment) {
   const Bytes bytes = disk.read(segment.file, 0, segment.size).value_or(Bytes());
@@ -36,7 +36,7 @@ bool has_damaged_header(Disk& disk, const std::string& file) try {
 }  // namespace
 
 bool Scrub::advance(Instant now) {
-  if (now < due_ || !journal_.ready()) return false;
+  if (now < due_ || !wal_.ready()) return false;
   if (damaged_spares_.valid()) {
     if (damaged_spares_.wait_for(0s) != std::future_status::ready) return false;
     due_ = now + std::max(pause_, kLeastPause);
@@ -44,7 +44,7 @@ bool Scrub::advance(Instant now) {
     return false;
   }
   if (!is_whole_.valid()) {
-    if (!journal_.is_replacing_files()) pause_ = kPausePerByte * begin_next_read();
+    if (!wal_.is_replacing_files()) pause_ = kPausePerByte * begin_next_read();
     return false;
   }
   if (is_whole_.wait_for(0s) != std::future_status::ready) return false;
@@ -56,10 +56,10 @@ bool Scrub::advance(Instant now) {
     // A restart could not read it either.
   }
   // What was read may have been replaced meanwhile.
-  if (read ? read != snapshots_.latest() : segment_ < journal_.segments().front().number) {
+  if (read ? read != snapshots_.latest() : segment_ < wal_.segments().front().number) {
     return false;
   }
-  journal_.replace_files();
+  wal_.replace_files();
   return true;
 }
 
@@ -72,7 +72,7 @@ std::uint64_t Scrub::begin_next_read() {
     ++snapshot_reads_;
     return std::min(snapshot->size(), snapshot->block_bytes());
   }
-  const auto& segments = journal_.segments();
+  const auto& segments = wal_.segments();
   const auto next = std::ranges::upper_bound(segments, segment_, {}, &Segment::number);
   if (next == segments.end()) return begin_reading_spares();
   segment_ = next->number;
@@ -81,10 +81,10 @@ std::uint64_t Scrub::begin_next_read() {
   return next->size;
 }
 
-// A restart cannot know that a file with a damaged header was a spare, and not the journal's end.
+// A restart cannot know that a file with a damaged header was a spare, and not the WAL's end.
 std::uint64_t Scrub::begin_reading_spares() {
   std::vector<std::string> files = snapshots_.spares();
-  files.insert(files.end(), journal_.spares().begin(), journal_.spares().end());
+  files.insert(files.end(), wal_.spares().begin(), wal_.spares().end());
   damaged_spares_ = disk_.read_later([&disk = disk_, files] {
     std::vector<std::string> damaged;
     for (const std::string& file : files) {
@@ -98,7 +98,7 @@ std::uint64_t Scrub::begin_reading_spares() {
 
 void Scrub::end_round() {
   for (const std::string& file : damaged_spares_.get()) {
-    journal_.blank_spare(file);
+    wal_.blank_spare(file);
     snapshots_.blank_spare(file);
   }
   snapshot_reads_ = 0;

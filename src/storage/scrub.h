@@ -5,17 +5,17 @@
 #include <vector>
 
 #include "base/time.h"
-#include "storage/journal_writer.h"
 #include "storage/snapshot_files.h"
+#include "storage/wal_writer.h"
 
 namespace tidelock::storage {
 
 // Slowly reads back all that a restart would need. The state in memory is sound, so damage stops
-// nothing: the journal is told to replace its files, and a spare file's header is zeroed.
+// nothing: the WAL is told to replace its files, and a spare file's header is zeroed.
 class Scrub {
  public:
-  Scrub(Disk& disk, JournalWriter& journal, SnapshotFiles& snapshots)
-      : disk_(disk), journal_(journal), snapshots_(snapshots) {}
+  Scrub(Disk& disk, WalWriter& wal, SnapshotFiles& snapshots)
+      : disk_(disk), wal_(wal), snapshots_(snapshots) {}
 
   [[nodiscard]] bool advance(Instant now);  // Returns whether it has just found damage.
 
@@ -25,7 +25,7 @@ class Scrub {
   void end_round();
 
   Disk& disk_;
-  JournalWriter& journal_;
+  WalWriter& wal_;
   SnapshotFiles& snapshots_;
   Instant due_;
   Duration pause_{};  // After the present read.

@@ -71,16 +71,14 @@ void SegmentPool::poll(double scale) {
   }
 }
 
-// Preparing slows the syncs a little, so a busy journal gets it over with early. A quiet one never
+// Preparing slows the syncs a little, so a busy WAL gets it over with early. A quiet one never
 // takes the space. A large state's further segments are prepared only as they are needed.
 bool SegmentPool::wants_more(double scale) const {
   return spare_.size() < layout_.spare_segments * Layout::pieces_per_write(scale) ||
          files_.size() < std::min(taken_ * kPreparedPerTaken, layout_.usual_segments);
 }
 
-std::string SegmentPool::new_name() {
-  return files_.emplace_back(unused_name(kJournalFile, files_));
-}
+std::string SegmentPool::new_name() { return files_.emplace_back(unused_name(kWalFile, files_)); }
 
 DiskWrite SegmentPool::next_zeros(Filling& filling, std::size_t most) const {
   const std::uint64_t offset = filling.size;

@@ -11,11 +11,11 @@
 
 namespace tidelock::storage {
 
-// The journal's spare files. A sync is quick only if it overwrites blocks that have been written
+// The WAL's spare files. A sync is quick only if it overwrites blocks that have been written
 // before, so files are reused, and new ones are filled with zeros ahead of need.
 class SegmentPool {
  public:
-  // `files` are all the journal's files. None is spare until it is offered.
+  // `files` are all the WAL's files. None is spare until it is offered.
   SegmentPool(Disk& disk, const Layout& layout, std::vector<std::string> files);
 
   void offer(const std::string& file);  // Found unused at start-up, and perhaps not full size.

@@ -14,8 +14,8 @@
 
 namespace tidelock::storage {
 
-// Snapshots take turns in a few files, usually two. Writing the header publishes one, so nothing
-// is ever renamed or deleted, which would make the journal's syncs wait for the file system.
+// Snapshots take turns in a few files, usually two. Writing the header publishes one, so nothing is
+// ever renamed or deleted, which would make the WAL's syncs wait for the file system.
 class SnapshotFiles final : public nopaxos::SnapshotStore {
  public:
   // Finds the newest snapshot that is whole.

@@ -1,3 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-tidelock_library(trail tidelock_leases tidelock_net nlohmann_json::nlohmann_json absl::strings
-                 absl::time)
+tidelock_library(trail tidelock_api nlohmann_json::nlohmann_json absl::strings absl::time)

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "leases/events.h"
+#include "leases/operations/events.h"
 
 namespace tidelock::trail {
 namespace {

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "leases/actor.h"
+#include "leases/operations/actor.h"
 #include "tidelock/watch.h"
 
 namespace tidelock::trail {

@@ -129,6 +129,12 @@ class HistoryBuilder {
   }
 
   void add_listed(const Json& line) {
+    add_listed_holder(line);
+    Json& ending = history_.tenures[latest_[line.at("token")]].ending;
+    if (line.contains("revoked") && !ending.contains("revoked_at")) ending["revoked"] = true;
+  }
+
+  void add_listed_holder(const Json& line) {
     const Token token = line.at("token");
     const bool is_ticket = line.at("holder") == "ticket";
     if (seen_.contains(token)) return name_holder(seen_[token], line, is_ticket);

@@ -39,7 +39,7 @@ struct NameHistory {
   [[nodiscard]] bool covers(WallTime time) const;
 };
 
-// From one name's changes, with no gap, and its holders at some moment among them. Oldest first.
+// From one name's changes, with no gap, and its holders at moments among them. Oldest first.
 [[nodiscard]] std::vector<Tenure> tenures_in(const std::vector<Change>& changes,
                                              const NameInfo& info);
 

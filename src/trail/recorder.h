@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "trail/files.h"
 #include "trail/lines.h"
 

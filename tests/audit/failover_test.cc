@@ -1,7 +1,7 @@
 // A change of session on real processes, with a great many requests in flight.
 #include <atomic>
 
-#include "admin/init.h"
+#include "admin/founding/init.h"
 #include "api/calls.h"
 #include "processes/running.h"
 #include "seal/key_file.h"
@@ -25,7 +25,7 @@ struct Call {
 class Failover : public Running {
  protected:
   Failover() {
-    // The old sequencer goes on stamping, though nothing is saved.
+    // The old sequencer goes on stamping, though nothing is committed.
     config.protocol.min_unanswered_slots = config.protocol.max_unanswered_slots = 1 << 16;
     // Its frontends go on forwarding, and their clients go on sending.
     config.protocol.flow.window = {1 << 20, 1 << 20};

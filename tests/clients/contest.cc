@@ -11,7 +11,7 @@
 //   change REVISION KIND NAME TOKEN
 //
 // If a name is added to the command, the contender only waits for that name, once and without a
-// limit. Then it prints its belief and exits.
+// limit. Then it prints its local validity and exits.
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -31,19 +31,19 @@ namespace {
 
 using server::Member;
 
-constexpr std::size_t kBeliefsAfterEachFault = 10;
+constexpr std::size_t kValiditiesAfterEachFault = 10;
 constexpr net::Weather kUsual{.loss_percent = 1};
 constexpr net::Weather kStorm{
     .loss_percent = 15, .loss_run = 2, .duplicate_percent = 5, .reorder_percent = 5};
 
-struct Belief {
+struct LocalValidity {
   std::string name;
   std::uint64_t token = 0;
   std::int64_t from = 0;
   std::int64_t until = 0;
   std::string_view holder;
 
-  friend auto operator<=>(const Belief&, const Belief&) = default;
+  friend auto operator<=>(const LocalValidity&, const LocalValidity&) = default;
 };
 
 struct Contender {
@@ -58,7 +58,7 @@ struct Contender {
     for (std::size_t i = 0; i + 1 < lines.size(); ++i) {
       const std::vector<std::string> words = absl::StrSplit(lines[i], ' ');
       if (words.size() == 5 && words[0] == "belief") {
-        beliefs.push_back(
+        validities.push_back(
             {words[1], std::stoull(words[2]), std::stoll(words[3]), std::stoll(words[4]), command});
       } else if (words.size() == 5 && words[0] == "change") {
         changes.push_back(lines[i]);
@@ -74,7 +74,7 @@ struct Contender {
   server::Process process;
   std::ifstream output;
   std::string unread;
-  std::vector<Belief> beliefs;
+  std::vector<LocalValidity> validities;
   std::vector<std::string> changes;
 };
 
@@ -117,7 +117,7 @@ class Contest : Stage {
     std::this_thread::sleep_for(2s);
     all_get_through("a new key");
 
-    judge_beliefs();
+    judge_validities();
     judge_watches();
   }
 
@@ -192,7 +192,7 @@ class Contest : Stage {
     }
     const Instant limit = net::now() + 60s;
     for (Contender& waiter : waiters) {
-      for (; waiter.beliefs.empty(); waiter.read_on()) {
+      for (; waiter.validities.empty(); waiter.read_on()) {
         if (net::now() > limit) throw Error("{} did not get its lease", waiter.command);
         std::this_thread::sleep_for(50ms);
       }
@@ -202,13 +202,13 @@ class Contest : Stage {
 
   void all_get_through(const std::string& fault) {
     const std::int64_t since = net::now_counting_suspend().time_since_epoch().count();
-    const auto is_new = [since](const Belief& belief) { return belief.from > since; };
+    const auto is_new = [since](const LocalValidity& validity) { return validity.from > since; };
     const Instant limit = net::now() + 60s;
     for (Contender& contender : contenders_) {
       const std::size_t seen = contender.changes.size();
-      while (
-          std::cmp_less(std::ranges::count_if(contender.beliefs, is_new), kBeliefsAfterEachFault) ||
-          contender.changes.size() == seen) {
+      while (std::cmp_less(std::ranges::count_if(contender.validities, is_new),
+                           kValiditiesAfterEachFault) ||
+             contender.changes.size() == seen) {
         if (net::now() > limit) throw Error("{} did not get through {}", contender.command, fault);
         std::this_thread::sleep_for(50ms);
         contender.read_on();
@@ -217,12 +217,13 @@ class Contest : Stage {
     fmt::print("all got through {}\n", fault);
   }
 
-  // Each belief in a name ends before any with a higher token begins.
-  void judge_beliefs() const {
-    std::multiset<Belief> beliefs;
-    for (const Contender& one : contenders_) beliefs.insert(one.beliefs.begin(), one.beliefs.end());
-    const Belief* last = nullptr;
-    for (const Belief& next : beliefs) {
+  // Each local validity of a name ends before any with a higher token begins.
+  void judge_validities() const {
+    std::multiset<LocalValidity> validities;
+    for (const Contender& one : contenders_)
+      validities.insert(one.validities.begin(), one.validities.end());
+    const LocalValidity* last = nullptr;
+    for (const LocalValidity& next : validities) {
       if (next.until <= next.from) continue;  // It was paused from the start.
       if (last != nullptr && last->name == next.name &&
           (last->until > next.from || last->token == next.token)) {
@@ -232,7 +233,7 @@ class Contest : Stage {
       }
       last = &next;
     }
-    fmt::print("{} beliefs, and none overlap\n", beliefs.size());
+    fmt::print("{} beliefs, and none overlap\n", validities.size());
   }
 
   void judge_watches() const {

@@ -95,8 +95,7 @@ TEST(Protocol, Results) {
                                       {"failed", Failed{Failed::Reason::kUnknownClient, "no"}},
                                       {"changes", Changes{{change}, {6}, true}},
                                       {"history_gone", HistoryGone{{5}, {6}}}});
-  expect_encodings<Notice>("notice",
-                           {{"your_turn", YourTurn{{300}}}, {"renew_now", RenewNow{{300}}}});
+  expect_encodings<Notice>("notice", {{"your_turn", Offer{{300}}}, {"renew_now", RenewNow{{300}}}});
 }
 
 TEST(Protocol, SchedulingRequests) {
@@ -166,11 +165,11 @@ TEST(Protocol, Messages) {
                               {"fallbacks", Fallbacks{{v4}, {v6}, {{"a", {v4}}}}}});
 }
 
-TEST(Protocol, OnlyTheLeaderAndAMajorityProveASlotSaved) {
+TEST(Protocol, OnlyTheLeaderAndAMajorityProveASlotCommitted) {
   for (const std::string group : {"proof", "no_proof"}) {
     for (const auto& [name, text] : vectors(group)) {
       const auto message = wire::decode<nopaxos::ToClient>(absl::HexStringToBytes(text)).value();
-      EXPECT_EQ(std::get<nopaxos::Certified>(message).certificate.proves_saved({.replicas = 3}),
+      EXPECT_EQ(std::get<nopaxos::Certified>(message).certificate.proves_committed({.replicas = 3}),
                 group == "proof")
           << name;
     }
@@ -184,16 +183,16 @@ TEST(Protocol, VotesAreCountedAmongTheMembersThatComeWithThem) {
   const auto certified = std::get<nopaxos::Certified>(message(vectors("proof")["majority"]));
   for (const std::string group : {"quorum", "no_quorum"}) {
     for (const auto& [name, text] : vectors(group)) {
-      EXPECT_EQ(certified.certificate.proves_saved(std::get<nopaxos::Members>(message(text))),
+      EXPECT_EQ(certified.certificate.proves_committed(std::get<nopaxos::Members>(message(text))),
                 group == "quorum")
           << name;
     }
   }
 }
 
-TEST(Protocol, BeliefsAndHandles) {
+TEST(Protocol, ValiditiesAndHandles) {
   for (const auto& [ttl, nanoseconds] : vectors("belief")) {
-    EXPECT_EQ(client::believe_until({}, std::stoi(ttl) * 1ms) - Instant{},
+    EXPECT_EQ(client::validity_end({}, std::stoi(ttl) * 1ms) - Instant{},
               std::stoll(nanoseconds) * 1ns);
   }
   EXPECT_EQ(vectors("handle")["text"], (tidelock::Handle{300, 0xff}.text()));
@@ -202,7 +201,7 @@ TEST(Protocol, BeliefsAndHandles) {
 TEST(Protocol, RenewalTimes) {
   for (const auto& [millis, micros] : vectors("renewal")) {
     const Duration ttl = std::stoi(millis) * 1ms;
-    EXPECT_EQ(client::renewal_time(123'000'000, client::believe_until({}, ttl), ttl) - Instant{},
+    EXPECT_EQ(client::renewal_time(123'000'000, client::validity_end({}, ttl), ttl) - Instant{},
               std::stoll(micros) * 1us);
   }
 }

@@ -2,7 +2,7 @@
 
 #include <cstdlib>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "clients/gateways.h"
 #include "support/admin_right.h"
 #include "support/temp_folder.h"

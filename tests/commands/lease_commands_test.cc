@@ -5,7 +5,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "support/shell.h"
 #include "support/temp_folder.h"
 
@@ -137,7 +137,7 @@ TEST_F(LeaseCommands, AHolderExitsWhenItsLeaseIsNoLongerSafe) {
   EXPECT_EQ(ada.exit_code(), 1);
 }
 
-TEST_F(LeaseCommands, ALiveWaiterJoinsAgainWhenItsLineIsCleared) {
+TEST_F(LeaseCommands, ALiveWaiterJoinsAgainWhenItsQueueIsCleared) {
   const std::string handle = run("acquire printer --ttl 1h").at("handle");
   Command bob = start("acquire printer --wait 1h");
   await_waiters("printer", 1);
@@ -147,7 +147,7 @@ TEST_F(LeaseCommands, ALiveWaiterJoinsAgainWhenItsLineIsCleared) {
   EXPECT_TRUE(bob.next_line().contains("token"));
 }
 
-TEST_F(LeaseCommands, AWaiterThatIsInterruptedLeavesTheLine) {
+TEST_F(LeaseCommands, AWaiterThatIsInterruptedLeavesTheQueue) {
   run("acquire printer --ttl 1h");
   Command bob = start("acquire printer --wait 1h");
   await_waiters("printer", 1);
@@ -178,6 +178,25 @@ TEST_F(LeaseCommands, WhySaysWhoHeldANameAndHowEachLeaseEnded) {
 
   EXPECT_EQ(run("why printer --last 2")["holder_count"], 2);
   EXPECT_EQ(run("why printer --token " + dead.dump())["holder_count"], 1);
+}
+
+TEST_F(LeaseCommands, WhyShowsEveryHolderAndRevocationThatIsOlderThanTheHistory) {
+  std::string token;
+  for (int i = 0; i < 12; ++i) {
+    token =
+        run("acquire pool --shared --ttl 1h --value " + std::string(200, 'v')).at("token").dump();
+  }
+  run("revoke pool --token " + token);
+  ASSERT_LT(run("get pool").at("holders").size(), 12);
+  run("set-limit max_changes 1");
+  run("acquire-all a b c --ttl 1h");
+
+  EXPECT_EQ(run("why pool --last 100")["holder_count"], 12);
+  Command why = start("why pool --token " + token);
+  EXPECT_EQ(why.next_line()["holder_count"], 1);
+  json line = why.next_line();
+  EXPECT_TRUE(line["revoked"] == true && !line.contains("revoked_at") && !line.contains("ended"))
+      << line;
 }
 
 TEST_F(LeaseCommands, NamesAndTokensMeanWhatTheySay) {

@@ -5,6 +5,7 @@
 // their file, and names that were in a directory when that directory was synced.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 namespace tidelock::durability {
@@ -15,6 +16,9 @@ void copy_what_is_durable(const std::filesystem::path& directory,
 
 // From now on, nothing that was done before counts as durable.
 void forget_all_syncs();
+
+// The next write first takes this many bytes off its file, as another program might at that moment.
+void truncate_at_next_write(std::uintmax_t lost_bytes);
 
 // How many writes have gone through io_uring.
 [[nodiscard]] int ring_writes();

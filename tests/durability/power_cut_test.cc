@@ -3,8 +3,8 @@
 #include <fstream>
 #include <sstream>
 
-#include "admin/init.h"
-#include "admin/local_cluster.h"
+#include "admin/founding/init.h"
+#include "admin/local/local_cluster.h"
 #include "durability/durable_image.h"
 #include "storage/posix/directory.h"
 #include "storage/posix/posix_disk.h"
@@ -48,8 +48,8 @@ class PowerCut : public testing::Test {
     const Slot keep = last;
     std::vector<LoggedEntry> entries;
     while (entries.size() < count) entries.push_back(entry_at(++last, noise(1000, 1)));
-    const auto write = write_to(storage->journal(), standing_in(1), keep, entries);
-    wait_until([&] { return storage->journal().synced() == write; });
+    const auto write = write_to(storage->wal(), hard_state_in(1), keep, entries);
+    wait_until([&] { return storage->wal().synced() == write; });
   }
 
   void publish_snapshot() {
@@ -66,7 +66,7 @@ class PowerCut : public testing::Test {
     PosixDisk survivor(options_in(copy.path()));
     Storage found(survivor, kOwner, entropy, kTiny);
     const nopaxos::Recovered recovered = found.take_recovered();
-    EXPECT_EQ(recovered.standing.trust, Trust::kUnproven) << found.doubt();
+    EXPECT_EQ(recovered.hard_state.trust, Trust::kUnproven) << found.doubt();
     EXPECT_EQ(recovered.entries.size(), last.value);
     const auto latest = found.snapshots().latest();
     EXPECT_TRUE((latest ? latest->read(0, latest->size()) : "") == snapshot);
@@ -88,7 +88,7 @@ TEST_F(PowerCut, SparesEveryWriteThatWentThroughTheRing) {
   if (durability::ring_writes() == 0) GTEST_SKIP() << "this machine has no io_uring or no O_DIRECT";
 }
 
-TEST_F(PowerCut, SparesEveryWriteOfTheJournalsThread) {
+TEST_F(PowerCut, SparesEveryWriteOfTheWalsThread) {
   disk->delay_syncs(1ns);  // Which only the thread can do.
   for (const std::uint64_t count : {1, 1, 3, 40, 1}) {
     append(count);

@@ -329,7 +329,7 @@ func checkHistory(t *testing.T, recorded []porcupine.Operation, events []registe
 		}
 		history = append(history, operation)
 	}
-	expect(t, "the verdict", porcupine.CheckOperationsTimeout(registers, history, patience), porcupine.Ok)
+	expect(t, "the verdict", porcupine.CheckOperationsTimeout(registers, history, timeout), porcupine.Ok)
 
 	// Across keys: no call shows an older revision than one that had ended before it began.
 	byReturn := slices.SortedFunc(slices.Values(answered), func(a, b porcupine.Operation) int { return int(a.Return - b.Return) })
@@ -346,5 +346,5 @@ func checkHistory(t *testing.T, recorded []porcupine.Operation, events []registe
 
 	// The checker must be able to fail: the last read now misses every write.
 	stale := porcupine.Operation{Input: access{key: "r/0", revision: highest}, Call: math.MaxInt64 - 2, Return: math.MaxInt64 - 1}
-	expect(t, "the verdict on a stale read", porcupine.CheckOperationsTimeout(registers, append(history[:300:300], stale), patience), porcupine.Illegal)
+	expect(t, "the verdict on a stale read", porcupine.CheckOperationsTimeout(registers, append(history[:300:300], stale), timeout), porcupine.Illegal)
 }

@@ -165,6 +165,27 @@ func TestAFrontThatTheFloorHasPassedLoadsAgainAndSaysSo(t *testing.T) {
 	expect(t, "the keys", all(client), all(other))
 }
 
+// The front plans on its copy, which still has more keys than a commit may compare.
+func TestAFrontThatIsBehindRefusesNothingForKeysThatAreGone(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	f := c.startFront()
+	client, other := connect(t, f.url), connect(t, c.Etcd)
+	whileEmpty := func() (*clientv3.TxnResponse, error) {
+		isEmpty := clientv3.Compare(clientv3.CreateRevision("job/"), "=", 0).WithPrefix()
+		return client.Txn(ctx).If(isEmpty).Then(clientv3.OpPut("idle", "yes")).Else(clientv3.OpPut("idle", "no")).Commit()
+	}
+	for range 3 {
+		fill(ctx, other, 1200, func(i int) string { return fmt.Sprint("job/", i%2, "/", i) }, "")
+		expect(t, "jobs", count(ctx, client, "job/"), 1200)
+		expectError(t, rpctypes.ErrRequestTooLarge)(whileEmpty())
+		pause(t, f.Process.Pid)
+		must(other.Delete(ctx, "job/0", clientv3.WithPrefix()))
+		must(other.Delete(ctx, "job/1", clientv3.WithPrefix()))
+		time.AfterFunc(200*time.Millisecond, func() { signal(f.Process.Pid, syscall.SIGCONT) })
+		expect(t, "whether it found no job", must(whileEmpty()).Succeeded, true)
+	}
+}
+
 func TestAFrontWithNoClusterRefusesAndThenRecovers(t *testing.T) {
 	c, ctx := startCluster(t), patient(t)
 	f := c.startFront("--timeout", "3s")
@@ -197,7 +218,7 @@ func TestAFrontWithNoClusterRefusesAndThenRecovers(t *testing.T) {
 	expect(t, "the other watch's event", string((<-resuming).Events[0].Kv.Value), "2")
 }
 
-func TestTheLockServiceSharesALineWithGosMutex(t *testing.T) {
+func TestTheLockServiceSharesAQueueWithGosMutex(t *testing.T) {
 	c, ctx := startCluster(t), patient(t)
 	client, other := connect(t, c.Etcd), connect(t, c.startFront().url)
 	held := concurrency.NewMutex(must(concurrency.NewSession(client, concurrency.WithTTL(600))), "job")
@@ -215,7 +236,7 @@ func TestTheLockServiceSharesALineWithGosMutex(t *testing.T) {
 		return ended
 	}
 
-	// A cancelled call leaves the line, in gRPC and in JSON.
+	// A cancelled call leaves the wait queue, in gRPC and in JSON.
 	lease := must(client.Grant(ctx, 600)).ID
 	brief, cancel := context.WithCancel(ctx)
 	wait(brief, lease)
@@ -279,7 +300,7 @@ func TestTheLockServiceWithdrawsNoKeyThatAnotherCallHolds(t *testing.T) {
 		must(client.Delete(ctx, key))
 	}
 
-	// Calls that share a key still leave the line once all are cancelled.
+	// Calls that share a key still leave the wait queue once all are cancelled.
 	must(service.Lock(ctx, &lpb.LockRequest{Name: request.Name}))
 	brief, cancel := context.WithCancel(ctx)
 	for i := range int64(2) {
@@ -310,6 +331,38 @@ func TestTheElectionServiceObservesGosElection(t *testing.T) {
 	expectLeader("ada again")
 	check(election.Resign(ctx))
 	expectLeader("bob")
+}
+
+func TestAnObserverFollowsALeaderThatRejoinsAtTheBack(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	client := connect(t, c.Etcd)
+	must(client.Put(ctx, "boss/a", "first"))
+	observer := must(epb.NewElectionClient(client.ActiveConnection()).Observe(ctx, &epb.LeaderRequest{Name: []byte("boss")}))
+	hears := func(value string) { expect(t, "the leader's value", string(must(observer.Recv()).Kv.Value), value) }
+	hears("first")
+	must(client.Put(ctx, "boss/b", "second"))
+	must(client.Put(ctx, "boss/a", "proclaimed"))
+	must(client.Delete(ctx, "boss/a"))
+	must(client.Put(ctx, "boss/a", "third"))
+	must(client.Delete(ctx, "boss/b"))
+	must(client.Delete(ctx, "boss/a"))
+	must(client.Put(ctx, "boss/a", "fourth"))
+	for _, value := range []string{"proclaimed", "second", "third", "fourth"} {
+		hears(value)
+	}
+}
+
+func TestALeaderThatProclaimsWithoutItsLeaseStillEndsWithIt(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	client := connect(t, c.Etcd)
+	elections := epb.NewElectionClient(client.ActiveConnection())
+	lease := must(client.Grant(ctx, 600)).ID
+	leader := must(elections.Campaign(ctx, &epb.CampaignRequest{Name: []byte("boss"), Lease: int64(lease)})).Leader
+	leader.Lease = 0
+	must(elections.Proclaim(ctx, &epb.ProclaimRequest{Leader: leader, Value: []byte("news")}))
+	expect(t, "its value", string(must(client.Get(ctx, string(leader.Key))).Kvs[0].Value), "news")
+	must(client.Revoke(ctx, lease))
+	expect(t, "contenders", count(ctx, client, "boss/"), 0)
 }
 
 func TestGosTransactionalMemoryLosesNoUpdate(t *testing.T) {

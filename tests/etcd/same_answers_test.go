@@ -219,7 +219,7 @@ func (s server) watch(ctx context.Context) watchStream {
 // All that it has been told, once it has seen `revision`. The servers may batch events differently.
 func (w watchStream) newsThrough(revision int64) object {
 	news := object{}
-	for end := time.Now().Add(patience); time.Now().Before(end); {
+	for end := time.Now().Add(timeout); time.Now().Before(end); {
 		select {
 		case response := <-w.received:
 			if response.WatchId == -1 && !response.Created {

@@ -23,7 +23,7 @@ import (
 )
 
 // No test asserts a speed, so every wait has this limit.
-const patience = 90 * time.Second
+const timeout = 90 * time.Second
 
 var tidelock = os.Getenv("TIDELOCK")
 
@@ -40,7 +40,7 @@ func check(err error) {
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for end := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) {
+	for end := time.Now().Add(timeout); !holds(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatalf("it never came true that %s", what)
 		}
@@ -48,7 +48,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 }
 
 func patient(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(context.Background(), 3*patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 3*timeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -99,7 +99,7 @@ func (p *process) end(signal syscall.Signal) {
 	_ = p.Process.Signal(syscall.SIGCONT)
 	select {
 	case <-p.ended:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		_ = p.Process.Kill()
 		<-p.ended
 	}

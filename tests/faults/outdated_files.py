@@ -217,6 +217,42 @@ def old_address() -> None:
     verdict(seen["answers"], f"a command with the file from before `replace` sees {seen}")
 
 
+def old_addresses() -> None:
+    """Every replica has moved. A monitor, the commands and a spare keep the first file, and one old machine runs again."""
+    site = Site(spares=1)
+    late, spare, first = Machine().copy_from(site.desk), site.spares.pop(), list(site.replicas)
+    first_text = late.config.read_text()
+    late.spawn("monitor", "--listen", "127.0.0.1:7480")
+    spare.stop(signal.SIGTERM)
+    for old in first:
+        site.replace(old)
+        site.desk.must("wait-healthy")
+    first[1].start()
+    for words in (["wait-healthy"], ["handover"], ["set-limit", "max_wait", "2h"], ["add-proxy", "127.0.2.1:7401", "127.0.2.1:7400"],
+                  ["remove-proxy", 0], ["members", "--save"]):
+        late.config.write_text(first_text)
+        if (run := late.persist(*words)).returncode:
+            verdict(False, f"{words[0]} exited {run.returncode}: {last_line(run.stderr)}")
+    if not within(20, lambda: monitor_says("/readyz/all") == 200):
+        verdict(False, "the monitor does not find all ready")
+    first[1].stop()
+    spare.start()
+    site.replicas[0].stop()
+    stepped_in = spare.says("replacement finished")
+    code = site.desk.cli("wait-healthy").returncode
+    verdict(stepped_in and code == 0, f"the spare stepped in: {stepped_in}; wait-healthy then exited {code}")
+
+
+def pending_move() -> None:
+    """The operator's file has a new address at which nothing runs yet. No command may undo that edit."""
+    site = Site()
+    site.desk.edit(site.replicas[2].address, "127.0.2.1:7400")
+    site.desk.add("sequencer")
+    run = site.desk.cli("replace", 2)
+    kept = "127.0.2.1:7400" in site.desk.config.read_text()
+    verdict(kept and "nothing answers at 127.0.2.1" in run.stderr, f"the edit is kept: {kept}; replace said: {last_line(run.stderr)}")
+
+
 def repeated() -> None:
     """The first run may have ended before it could write its file."""
     site = Site()
@@ -344,7 +380,7 @@ def replaced_machine() -> None:
 
 
 {"running-monitor": running_monitor, "shorter-names": shorter_names, "replaced-machine": replaced_machine,
- "repeated": repeated, "old-address": old_address,
+ "repeated": repeated, "old-address": old_address, "old-addresses": old_addresses, "pending-move": pending_move,
  "moved-proxy": lambda: moved_proxy(False), "heard-elsewhere": lambda: moved_proxy(True), "unmoved-proxies": unmoved_proxies,
  "moved-back-by-hand": moved_back_by_hand,
  "moved-back": moved_back, "added-again-twice": lambda: added_again(True), "rotation-after-a-removal": rotation_after_a_removal,

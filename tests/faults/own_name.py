@@ -11,23 +11,23 @@ from machines import Machine
 shell("ip link add lan type bridge && ip address add 10.0.0.1/24 dev lan && ip link set lan up")
 machines = [Machine(10 + index) for index in range(3)]
 (folder := FOLDER / "cluster").mkdir()
-lines = [f"{machine.host} node{index}\n" for index, machine in enumerate(machines)]
+lines = [f"{machine.host} host{index}\n" for index, machine in enumerate(machines)]
 (folder / "hosts").write_text("".join(lines))
 shell(f"mount --bind {folder}/hosts /etc/hosts")
 for index in range(3):
-    own = lines[index] if CONTROL else f"{sys.argv[1]} node{index}\n"
+    own = lines[index] if CONTROL else f"{sys.argv[1]} host{index}\n"
     (folder / f"hosts-{index}").write_text("".join([own, *lines[:index], *lines[index + 1:]]))
 
 os.environ["TIDELOCK_CONFIG"] = str(config := folder / "tidelock.toml")
-replicas = "".join(f'{{ address = "node{index}:7400", data = "disk-{index}" }},' for index in range(3))
+replicas = "".join(f'{{ address = "host{index}:7400", data = "disk-{index}" }},' for index in range(3))
 config.write_text(f"""
     cluster_id = "named"
     cluster_key = "cluster.key"
     client_key = "client.key"
     replicas = [{replicas}]
-    sequencers = [{{ client_address = "node0:7405", peer_address = "node0:7406" }},
-                  {{ client_address = "node1:7405", peer_address = "node1:7406" }}]
-    controllers = [{{ address = "node0:7409", sequencers = [0] }}, {{ address = "node1:7409", sequencers = [1] }}]
+    sequencers = [{{ client_address = "host0:7405", peer_address = "host0:7406" }},
+                  {{ client_address = "host1:7405", peer_address = "host1:7406" }}]
+    controllers = [{{ address = "host0:7409", sequencers = [0] }}, {{ address = "host1:7409", sequencers = [1] }}]
     tuning = {{ failure_timeout = "500ms" }}
     """)
 
@@ -45,7 +45,7 @@ for index in range(3):
     run_on(index, "replica", index)
 run_on(0, "controller", 0)
 shell(f"cd {folder} && openssl req -x509 -newkey ed25519 -nodes -subj /CN=t -keyout tls.key -out tls.crt")
-run_on(1, "gateway", "--listen", "node1:7481", "--certificate", folder / "tls.crt", "--certificate-key", folder / "tls.key")
+run_on(1, "gateway", "--listen", "host1:7481", "--certificate", folder / "tls.crt", "--certificate-key", folder / "tls.key")
 
 if subprocess.run([BINARY, "acquire", "far", "--timeout", "15s"], capture_output=True).returncode:
     verdict(False, "a client on another machine is not served")

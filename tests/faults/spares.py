@@ -229,6 +229,37 @@ def new_address_alone() -> None:
     verdict(code == 0, f"wait-healthy exited {code}")
 
 
+def new_address_beside_a_spare() -> None:
+    """The other spare became a voter later, and so began with the first one's old address. Only the first restarts."""
+    site = Site(spares=2)
+    first, second = site.spares
+    second.stop()
+    site.replicas.pop(0).stop()
+    need(first.says("replacement finished"), "the first spare did not step in")
+    site.replicas.pop(0).stop()
+    need(second.start().says("replacement finished"), "the second spare did not step in")
+    site.desk.must("wait-healthy")
+    site.desk.must("acquire", "printer", "--ttl", "5m")
+    first.stop(signal.SIGTERM)
+    first.edit(first.address, "127.0.2.1:7400")
+    first.start()
+    moved = within(30, lambda: site.desk.members("replica")[3]["address"] == "127.0.2.1:7400")
+    codes = [site.desk.cli("wait-healthy").returncode, site.desk.cli("acquire", "printer").returncode]
+    verdict(moved and codes == [0, 1], f"it moved: {bool(moved)}; wait-healthy and a rival's acquire exited {codes}")
+
+
+def copy_at_a_new_address() -> None:
+    """A copy of a voting spare's machine takes nothing from the original, which runs."""
+    site = site_with_a_voting_spare()
+    original, copy = site.spares[0], Machine("spare", 0)
+    shell(f"cp -a {original.data}/. {copy.data}")
+    copy.copy_from(original).edit(original.address, copy.address)
+    need(copy.start().says("holds data of replica 3"), "the copy did not find its data")
+    moved = copy.says("at a new address", seconds=5)
+    seen = site.desk.members("replica")[3]
+    verdict(not moved and seen["address"] == original.address, f"the copy moved the replica: {moved}; the members have {seen}")
+
+
 def founders() -> None:
     """N51: max_ttl is raised between `init` and the first start, at which every replica runs as a spare."""
     home = Machine()
@@ -251,6 +282,7 @@ def founders() -> None:
 
 
 {"founders": founders, "before-zones": before_zones, "new-address": new_address, "new-address-alone": new_address_alone,
+ "new-address-beside-a-spare": new_address_beside_a_spare, "copy-at-a-new-address": copy_at_a_new_address,
  "after-replace": after_replace, "after-zones": after_zones, "emptied": emptied, "former-machine": former_machine, "rotation": rotation,
  "silent": rotation_beside_a_silent_one, "down-for-a-rotation": down_for_a_rotation, "upgraded": upgraded,
  "dies-as-it-votes": dies_as_it_votes, "removed": removed, "starts-first": starts_first, "beside-a-lost-disk": beside_a_lost_disk}[sys.argv[1]]()

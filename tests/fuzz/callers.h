@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "fuzz/input.h"
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
 #include "leases/machine/lease_machine.h"
 #include "support/relayed.h"
 #include "wire/codec.h"
@@ -266,7 +266,7 @@ class Callers : private nopaxos::OutputSink {
       case 6:
         return Redeem{handle(), secret(), time()};
       case 7:
-        return below(2) == 0 ? Operation(Revoke{name()}) : ClearLine{name()};
+        return below(2) == 0 ? Operation(Revoke{name()}) : ClearWaitQueue{name()};
       case 8:
         return Resolve{};
       case 9:

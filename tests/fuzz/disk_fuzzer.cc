@@ -1,4 +1,4 @@
-// A replica's journal and snapshot files. Recovery must end in a usable Storage or in an Error.
+// A replica's WAL and snapshot files. Recovery must end in a usable Storage or in an Error.
 #include <iterator>
 #include <vector>
 
@@ -31,7 +31,7 @@ struct Machine {
   void append(Storage& storage, const nopaxos::Entry& entry) {
     last = {last.prefix.extended_by(entry), entry};
     const std::array<const nopaxos::LoggedEntry*, 1> entries{&last};
-    storage.journal().write({}, last.prefix.mark.slot.previous(), entries);
+    storage.wal().write({}, last.prefix.mark.slot.previous(), entries);
     settle(storage);
   }
 

@@ -9,7 +9,7 @@
 #include <array>
 #include <fstream>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "fuzz/http_requests.h"
 #include "gateway/gateway.h"
 #include "monitor/monitor.h"
@@ -27,14 +27,14 @@ net::Address address_in(const std::string& url) {
 
 // Sends `text` in pieces, closes the sending side, and returns all that the server sends.
 Bytes converse(const net::Address& server, ByteView text, std::size_t piece) {
-  constexpr int kPatienceMs = 120'000;
+  constexpr int kTimeoutMs = 120'000;
   const net::Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "open a socket");
   check(::connect(socket.get(), server.raw(), server.size()) == 0 || errno == EINPROGRESS,
         "the server listens");
   Bytes received;
   for (std::array<char, 1 << 16> buffer;;) {
     pollfd ready{socket.get(), static_cast<short>(text.empty() ? POLLIN : POLLIN | POLLOUT), 0};
-    check(::poll(&ready, 1, kPatienceMs) != 0, "the server answers, or ends the connection");
+    check(::poll(&ready, 1, kTimeoutMs) != 0, "the server answers, or ends the connection");
     if ((ready.revents & POLLOUT) != 0) {
       const ssize_t sent =
           ::send(socket.get(), text.data(), std::min(piece, text.size()), MSG_NOSIGNAL);

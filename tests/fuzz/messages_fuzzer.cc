@@ -2,7 +2,7 @@
 #include <array>
 
 #include "fuzz/input.h"
-#include "leases/validation.h"
+#include "leases/admission/validation.h"
 #include "protocol/batch_writer.h"
 #include "protocol/client_messages.h"
 #include "protocol/messages.h"
@@ -24,7 +24,7 @@ void round_trip(ByteView bytes) {
   }
   if constexpr (std::same_as<T, nopaxos::Certificate>) {
     const nopaxos::Group group;
-    check(!value->proves_saved(group) || value->votes.size() >= group.majority(),
+    check(!value->proves_committed(group) || value->votes.size() >= group.majority(),
           "a proof needs a majority");
   }
 }

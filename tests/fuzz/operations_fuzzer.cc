@@ -2,8 +2,8 @@
 #include <set>
 
 #include "fuzz/callers.h"
-#include "leases/events.h"
-#include "leases/versions.h"
+#include "leases/operations/events.h"
+#include "leases/operations/versions.h"
 
 namespace tidelock::fuzz {
 namespace {
@@ -78,7 +78,7 @@ void check_entitled(const Callers::Step& step, const Principals& before, std::ui
   const auto* granted = std::get_if<Granted>(&step.result);
   const auto* queued = std::get_if<Queued>(&step.result);
   const Token won = granted != nullptr  ? granted->token
-                    : queued != nullptr ? queued->place
+                    : queued != nullptr ? queued->waiter
                                         : Token{};
   if (has_gangs && won.value <= revision) return;
   check(write != nullptr, "only a write issues a token");

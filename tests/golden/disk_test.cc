@@ -27,13 +27,13 @@ Bytes snapshot_head() {
   return head;
 }
 nopaxos::Entry second_entry() { return golden::sample_config(); }
-void park(nopaxos::Journal& journal) { journal.set_vouchers(golden::kReached); }
+void park(nopaxos::Wal& wal) { wal.set_vouchers(golden::kReached); }
 #else
 constexpr Owner kGoldenOwner{.cluster = {0xC1C2C3}, .replica = 2};
 
 Bytes snapshot_head() { return {'\0'}; }
 nopaxos::Entry second_entry() { return nopaxos::NoOp{}; }
-void park(nopaxos::Journal& /*journal*/) {}  // Format 11 cannot say that a disk is parked.
+void park(nopaxos::Wal& /*wal*/) {}  // Format 11 cannot say that a disk is parked.
 #endif
 
 constexpr Layout kSmallFiles{.segment_bytes = 3 * kPage,
@@ -63,7 +63,7 @@ std::vector<nopaxos::LoggedEntry> sample_log() {
     entries.emplace_back(nopaxos::Stamped{Bytes(1300, fill)});
   entries.insert(entries.end(), {nopaxos::NoOp{}, nopaxos::Session{.number = {12}}});
   std::vector<nopaxos::LoggedEntry> log;
-  nopaxos::Prefix prefix{.origin = golden::kStanding.origin};
+  nopaxos::Prefix prefix{.origin = golden::kHardState.origin};
   for (const auto& entry : entries) log.push_back({prefix = prefix.extended_by(entry), entry});
   return log;
 }
@@ -83,7 +83,7 @@ Bytes write_disk(const Layout& layout) {
   const auto write = [&](std::size_t keep, std::size_t end) {
     std::vector<const nopaxos::LoggedEntry*> entries;
     for (std::size_t i = keep; i < end; ++i) entries.push_back(&log[i]);
-    storage.journal().write(golden::kStanding, {keep}, entries);
+    storage.wal().write(golden::kHardState, {keep}, entries);
     settle();
   };
   write(0, 5);
@@ -92,8 +92,8 @@ Bytes write_disk(const Layout& layout) {
   storage.snapshots().append(sample_snapshot());
   storage.snapshots().publish();
   settle();
-  storage.journal().trim(kSnapshotSlot);
-  park(storage.journal());
+  storage.wal().trim(kSnapshotSlot);
+  park(storage.wal());
   write(4, log.size());
 
   std::vector<NamedFile> files;
@@ -112,9 +112,9 @@ void expect_recovered_whole(const Bytes& recorded_disk) {
   Storage storage(disk, kGoldenOwner, same_dice(), kSmallFiles);
 
   const nopaxos::Recovered recovered = storage.take_recovered();
-  nopaxos::Standing expected = golden::kStanding;
+  nopaxos::HardState expected = golden::kHardState;
   expected.trust = nopaxos::Trust::kUnproven;  // There is no marker.
-  EXPECT_TRUE(recovered.standing == expected) << storage.doubt();
+  EXPECT_TRUE(recovered.hard_state == expected) << storage.doubt();
 #if GOLDEN_VERSION >= 2
   EXPECT_EQ(recovered.vouchers, golden::kReached);
   EXPECT_EQ(recovered.disk_version, nopaxos::ClusterVersion{GOLDEN_VERSION});

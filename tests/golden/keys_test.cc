@@ -5,7 +5,7 @@
 #include "seal/gate.h"
 #include "seal/key_file.h"
 #include "seal/peer_channel.h"
-#include "server/charter.h"
+#include "server/config_fingerprint.h"
 
 namespace tidelock::seal {
 namespace {
@@ -36,13 +36,13 @@ TEST(Golden, WhatIsDerivedFromKeysAndTheConfiguration) {
   out.add("retirement_proof", ring.keys[0].retirement_proof());
   out.add("secret_hash", seal::RoleKeys(ring).secret_hash()(1));
 
-  // A file without [limits] has the defaults, so the charter depends on those too.
+  // A file without [limits] has the defaults, so the config fingerprint depends on those too.
   config::Config config{.cluster_id = "golden"};
-  out.add("charter_of_defaults", server::charter_of(config));
+  out.add("charter_of_defaults", server::config_fingerprint_of(config));
   config.protocol.group.replicas = 7;
   config.limits = {1s, 2s, 3s, 4s, 5, 6, 7, 8, 9, 10, 11, 12s};
   out.add("Limits", config.limits);
-  out.add("charter", server::charter_of(config));
+  out.add("charter", server::config_fingerprint_of(config));
   out.add("disk_owner", server::owner_of(config, ring, 3).cluster);
   using enum Drop;
   out.add_values("Drop", {kMalformed, kOtherVersion, kUnknownEpoch, kForged, kReplayed,

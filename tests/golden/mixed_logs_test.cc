@@ -5,7 +5,7 @@
 #include "base/overloaded.h"
 #include "golden/dice.h"
 #include "golden/samples.h"
-#include "leases/principal_version.h"
+#include "leases/operations/principal_version.h"
 
 namespace tidelock::leases {
 namespace {
@@ -72,7 +72,7 @@ class Crowd : Dice {
     if (what < 85) return Transfer{handle(), {1}};
     if (what < 94) return Redeem{handle(), {1}, ttl(), "redeemed"};
     if (what < 96) return Revoke{name(), one_in(2) ? std::optional(handle().token) : std::nullopt};
-    if (what < 97) return ClearLine{name()};
+    if (what < 97) return ClearWaitQueue{name()};
     if (what < 98) return ShortenWait{{below(2)}, ttl(), one_in(2)};
     return one_in(4) ? Operation(administer()) : Resolve{};
   }
@@ -105,12 +105,12 @@ class Crowd : Dice {
     const Result result = log_.ask(sent_.back());
     Secret secret{1};
     if (const auto* acquire = std::get_if<Acquire>(&operation)) secret = acquire->secret;
-    if (const auto* confirm = std::get_if<Confirm>(&operation)) secret = confirm->place.secret;
+    if (const auto* confirm = std::get_if<Confirm>(&operation)) secret = confirm->waiter.secret;
     const auto won = [&](Token token) { remember(handles_, {token, secret}, 16); };
     std::visit(
         Overloaded{[&](const Granted& granted) { won(granted.token); },
                    [&](const GrantedAll& granted) { std::ranges::for_each(granted.tokens, won); },
-                   [&](const Queued& queued) { won(queued.place); },
+                   [&](const Queued& queued) { won(queued.waiter); },
                    [&](const Transferred& transferred) { won(transferred.ticket); },
                    [&](const Principal& principal) { remember(principals_, principal, 4); },
                    [&](const Failed& failed) {

@@ -1,8 +1,8 @@
 // The bytes of every request to the lease machine, and of every result.
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 #include "golden/golden.h"
-#include "leases/principal_version.h"
+#include "leases/operations/principal_version.h"
 
 namespace tidelock::leases {
 namespace {
@@ -56,13 +56,13 @@ TEST(Golden, Requests) {
   write("Acquire", Acquire{.name = "name", .secret = {1}, .terms = kTerms, .wait = 2s});
   write("AcquireAll",
         AcquireAll{.members = {{.name = "a", .secret = {1}}, {"b", {2}}}, .terms = kTerms});
-  write("Confirm", Confirm{.place = kHandle});
+  write("Confirm", Confirm{.waiter = kHandle});
   write("Release", Release{.handle = kHandle});
   write("Transfer", Transfer{.lease = kHandle, .ticket_secret = {1}});
   write("Redeem", Redeem{.ticket = kHandle, .secret = {1}, .ttl = 2s, .value = "value"});
   write("Revoke", Revoke{.name = "name", .token = Token{1}});
   write("Resolve", Resolve{});
-  write("ClearLine", ClearLine{.name = "name"});
+  write("ClearLine", ClearWaitQueue{.name = "name"});
   write("ShortenWait", ShortenWait{.loss = {3}, .longest_ttl = 2s, .holders_are_gone = true});
   administer("Add", Administer::Add{.policy = kPolicy, .serial = kLastSerial});
   administer("Amend", Administer::Amend{.policy = kPolicy, .only_without_leases = true});
@@ -85,7 +85,7 @@ TEST(Golden, Results) {
   out.add<Result>("Renewed", Renewed{.ttl = 1s});
   out.add<Result>("Granted", Granted{.token = {1}, .ttl = 2s});
   out.add<Result>("GrantedAll", GrantedAll{.tokens = {{1}, {2}}, .ttl = 3s});
-  out.add<Result>("Queued", Queued{.place = {1}, .ahead = kMaxCountedAhead});
+  out.add<Result>("Queued", Queued{.waiter = {1}, .ahead = kMaxCountedAhead});
   out.add<Result>("Busy", Busy{.lease = kLease});
   out.add<Result>("Released", Released{});
   out.add<Result>("Transferred", Transferred{.ticket = {1}});
@@ -107,9 +107,9 @@ TEST(Golden, Results) {
                       .value = "value"};
   out.add<Result>("Changes", Changes{.changes = {change}, .through = {5}, .more = true});
   out.add<Result>("HistoryGone", HistoryGone{.earliest = {1}, .newest = {2}});
-  out.add<Result>("LineCleared", LineCleared{.removed = 1, .left = 2});
+  out.add<Result>("LineCleared", WaitQueueCleared{.removed = 1, .left = 2});
   out.add<Result>("WaitLeft", WaitLeft{.remaining = 1s});
-  out.add<Notice>("YourTurn", YourTurn{.place = {1}});
+  out.add<Notice>("YourTurn", Offer{.waiter = {1}});
   {
     using enum Change::Kind;
     out.add_values("Change::Kind", {kGranted, kTransferred, kRevoked, kReleased, kExpired, kLast});

@@ -33,7 +33,7 @@ Acquire numbered(std::string_view prefix, std::size_t i, Millis ttl, Millis wait
 
 Handle handle_in(const Result& result) {
   const auto* queued = std::get_if<Queued>(&result);
-  return {queued ? queued->place : std::get<Granted>(result).token, kSameSecret};
+  return {queued ? queued->waiter : std::get<Granted>(result).token, kSameSecret};
 }
 
 // Steps of every size: below one beat of any upkeep, and above the longest catch-up and time step.
@@ -104,14 +104,14 @@ TEST_P(GoldenLog, ManyWaitersAreCalledAtOnce) {
   Transcript::Client holder = log.connect(), first = log.connect(), second = log.connect();
   const auto wait = [](auto i) { return numbered("n/", i, 1s, 1min); };
   write_many(log, holder, kNames, wait);
-  const auto places = write_many(log, first, kNames, wait);
+  const auto waiters = write_many(log, first, kNames, wait);
   write_many(log, second, 1005, wait);
   log.checkpoint("a full table of waiters");
   log.ticks(9, 100ms);
   log.slot(100ms - 1ns);
   uneven_ticks(log);
   log.checkpoint("their holders expire");
-  write_many(log, first, kNames / 2, [&](auto i) { return Confirm{handle_in(places[2 * i])}; });
+  write_many(log, first, kNames / 2, [&](auto i) { return Confirm{handle_in(waiters[2 * i])}; });
   log.ticks(200, 3ms);
   log.checkpoint("half confirm, and half miss their turns");
   log.ticks(700, 50ms);
@@ -136,7 +136,7 @@ TEST_P(GoldenLog, OneLongNameWithManyHoldersAndALongLine) {
   log.write(admin, Revoke{name});
   log.checkpoint("the holders are revoked");
   uneven_ticks(log);
-  log.write(admin, ClearLine{name});
+  log.write(admin, ClearWaitQueue{name});
   watch_to_the_end(log, admin, "none/");
   for (int second = 0; second < 10; ++second) {
     for (std::size_t i = 990; i < all.size(); i += 3)

@@ -19,14 +19,14 @@ TEST(Golden, MessagesOfTheNormalPath) {
   Listing out("normal-path.txt");
   out.add<Message>("Stamp", Stamp{.session = {1},
                                   .slot = {2},
-                                  .saved = {3},
+                                  .committed = {3},
                                   .batch = "batch",
                                   .answered = {4},
                                   .reaches = kReached,
                                   .stood_still = 5ms});
   out.add<Message>("Heartbeat", Heartbeat{.session = {1},
                                           .stamped = {2},
-                                          .saved = {3},
+                                          .committed = {3},
                                           .answered = {4},
                                           .reaches = kReached,
                                           .clock = 5ms});
@@ -35,7 +35,7 @@ TEST(Golden, MessagesOfTheNormalPath) {
                                   .session = {1},
                                   .first = {2},
                                   .digests = {{3}, {4}},
-                                  .journal = golden::kSpace,
+                                  .wal = golden::kSpace,
                                   .heard = 5ms,
                                   .age = 6ms});
   out.add<Message>("Results", Results{.view = kView,
@@ -48,7 +48,7 @@ TEST(Golden, MessagesOfTheNormalPath) {
   out.add<Message>("GapRequest", GapRequest{.session = {1}, .slots = kRuns});
   out.add<Message>("GapCommit", GapCommit{.view = kView, .after = {1}, .noops = {{2}, {3}}});
   out.add<Message>("Sync", Sync{.view = kView,
-                                .saved = kMark,
+                                .committed = kMark,
                                 .trimmed = {1},
                                 .durable = {2},
                                 .end = {3},
@@ -88,7 +88,7 @@ TEST(Golden, MessagesOfViewAndSessionChanges) {
                                           .reason = Reason::kSlowDisk,
                                           .origin = {2},
                                           .birth = {3},
-                                          .saved = {4},
+                                          .committed = {4},
                                           .replays = true,
                                           .has_served = false});
   out.add<Message>("Invitation", Invitation{.origin = {1}, .generations = kDisks});
@@ -119,14 +119,14 @@ TEST(Golden, MessagesOfViewAndSessionChanges) {
                              .origin = {3},
                              .birth = {4}});
   out.add<Message>("LogRequest", LogRequest{.slots = kRuns});
-  out.add<Message>("LogEntry", LogEntry{.mark = kMark, .saved = true, .entry = kSession});
+  out.add<Message>("LogEntry", LogEntry{.mark = kMark, .committed = true, .entry = kSession});
   out.add<Message>("SessionRequest", SessionRequest{.replaces = {1},
                                                     .sequencer = {2},
                                                     .urgent = Reason::kSequencerExited,
                                                     .reaches = kReached,
                                                     .frontends_cut_off = false,
                                                     .no_detour = true});
-  out.add<Message>("SessionSaved", SessionSaved{.session = kSession});
+  out.add<Message>("SessionSaved", SessionCommitted{.session = kSession});
   out.add<Message>("SessionEnding", SessionEnding{.session = {1}});
   out.add_values("Trust", {Trust::kLost, Trust::kUnproven, Trust::kVerified, Trust::kLast});
   using enum Reason;
@@ -188,7 +188,7 @@ TEST(Golden, MessagesBetweenFrontendsAndSequencers) {
                           .linger = 1ms,
                           .busy_hosts = 2,
                           .urgent_share_factor = 3,
-                          .saves_slowly = true,
+                          .commits_slowly = true,
                           .awaits_proxies_for = 4ms,
                           .allowances = {{.principal = 5, .rate = 6, .urgent_rate = 7, .host = 8}},
                           .sent_at = Instant(9ms),

@@ -23,19 +23,19 @@ inline constexpr nopaxos::Generation kDisk{.value = 0xFFFF'FFFF, .home = {31}, .
 inline constexpr nopaxos::Generations kDisks{
     {{1, {2}, 3}, {4, {5}, 6}, kDisk, {7}, {8}, {9}, {10}}};
 inline constexpr nopaxos::MarkedLog kMarked{
-    .birth = {41}, .saved = {42}, .session = {43}, .resumed = {44}};
-inline constexpr nopaxos::Standing kStanding{.promised = kView,
-                                             .last_normal = kOlderView,
-                                             .sync_point = {2},
-                                             .trust = nopaxos::Trust::kVerified,
-                                             .generation = kDisk,
-                                             .generations = kDisks,
-                                             .replaced = false,
-                                             .origin = {22},
-                                             .founder = true};
+    .birth = {41}, .committed = {42}, .session = {43}, .resumed = {44}};
+inline constexpr nopaxos::HardState kHardState{.promised = kView,
+                                               .last_normal = kOlderView,
+                                               .sync_point = {2},
+                                               .trust = nopaxos::Trust::kVerified,
+                                               .generation = kDisk,
+                                               .generations = kDisks,
+                                               .replaced = false,
+                                               .origin = {22},
+                                               .founder = true};
 inline constexpr nopaxos::ReplicaSet kReached{true, false, true, true, false, false, true};
 inline constexpr nopaxos::Roster kRoster{{{1}, {2}, {3}, {4}, {5}, {6}, {7}}};
-inline constexpr nopaxos::JournalSpace kSpace{.used = 51, .bound = 52};
+inline constexpr nopaxos::WalSpace kSpace{.used = 51, .bound = 52};
 inline const nopaxos::Endpoint kEndpoint{.ip = "\x0a\x01\x02\x03", .port = 65'535};
 
 // The defaults of 0.2.0.

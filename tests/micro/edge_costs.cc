@@ -16,7 +16,7 @@
 #include <random>
 #include <thread>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "net/clock.h"
 #include "protocol/parsed_batch.h"
 #include "seal/client_channel.h"
@@ -41,7 +41,7 @@ class FakeReplica final : PeerPort::Listener {
       : setup_({replica_member(index), file}),
         index_(index),
         port_(setup_, replica_node(index), poller, 0) {
-    port_.charter().follow_log(false, true);
+    port_.config_fingerprint().follow_log(false, true);
     const leases::Quota quota{.rate = 100'000'000, .connection_rate = 10'000'000};
     principals_ = wire::encode<leases::Result>(
         leases::Principals{{{.credential = seal::kFirstCredential, .policy = {.quota = quota}}}});
@@ -55,7 +55,7 @@ class FakeReplica final : PeerPort::Listener {
       port_.send(kSequencer, Ping{.session = session_.number});
     }
     if (now >= synced_at_ && voted_ < received_) {
-      Votes votes{kView, session_.number, std::max(saved_, Slot{1}).next(), {}, {}, heard_};
+      Votes votes{kView, session_.number, std::max(committed_, Slot{1}).next(), {}, {}, heard_};
       if (writing_ > votes.first + 64) votes.first = {writing_.value - 64};
       for (Slot slot = votes.first; slot <= writing_; ++slot) votes.digests.push_back({slot.value});
       if (voted_ < writing_) port_.send(kSequencer, votes);
@@ -72,12 +72,12 @@ class FakeReplica final : PeerPort::Listener {
   void on_message(Node /*from*/, const Message& message, Instant /*now*/) override {
     if (const auto* request = std::get_if<SessionRequest>(&message)) {
       if (session_.number.value == 0) session_ = {{1}, {1}, request->sequencer};
-      if (index_ == 0) port_.send(kSequencer, SessionSaved{session_});
+      if (index_ == 0) port_.send(kSequencer, SessionCommitted{session_});
     } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
       heard_ = heartbeat->clock;
     } else if (const auto* stamp = std::get_if<Stamp>(&message)) {
       received_ = std::max(received_, stamp->slot);
-      saved_ = stamp->saved;
+      committed_ = stamp->committed;
       if (index_ == 0) execute(*stamp);
     }
   }
@@ -100,7 +100,7 @@ class FakeReplica final : PeerPort::Listener {
   ReplicaIndex index_;
   PeerPort port_;
   Session session_;
-  Slot received_, writing_, voted_, saved_;
+  Slot received_, writing_, voted_, committed_;
   Duration heard_{};
   Instant ping_at_, synced_at_;
   ParsedBatch batch_;

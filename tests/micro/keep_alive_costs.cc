@@ -124,7 +124,7 @@ class Holders : nopaxos::OutputSink {
       holder.tokens.push_back(granted->token);
     if (const auto* answer = std::get_if<KeptAlive>(&result)) kept_ += count_seats(answer->kept);
     const auto* queued = std::get_if<Queued>(&result);
-    if (queued != nullptr && holder.tokens.size() < each_) holder.tokens.push_back(queued->place);
+    if (queued != nullptr && holder.tokens.size() < each_) holder.tokens.push_back(queued->waiter);
     if (queued != nullptr || std::holds_alternative<Renewed>(result)) ++kept_;
   }
 
@@ -150,8 +150,8 @@ void measure_all(std::size_t clients, std::size_t each) {
   holders.forget_tokens();
   holders.acquire(
       [&](auto client, auto i) { return fmt::format("job/{}/{}", client % clients + 1, i); });
-  holders.send_plainly("Confirm", [](Handle place) { return Confirm{place}; });
-  holders.keep_alive("KeepAlive of places", &KeepAlive::places);
+  holders.send_plainly("Confirm", [](Handle waiter) { return Confirm{waiter}; });
+  holders.keep_alive("KeepAlive of places", &KeepAlive::waiters);
 }
 
 }  // namespace

@@ -98,7 +98,7 @@ class Fleet : nopaxos::OutputSink {
     for (int i = 0; i < 100'000; ++i) send(Get{hot});
   }
 
-  // Leases that all end a second from now, each with another client in line for it.
+  // Leases that all end a second from now, each with another client in the wait queue for it.
   void doom(std::size_t leases) {
     for (std::size_t i = 0; i < leases; ++i) {
       const Bytes doomed = name();
@@ -134,16 +134,16 @@ class Fleet : nopaxos::OutputSink {
     while (machine.census().leases > before) tick();
     return clock_ - end;
   }
-  // Queues this many behind one holder, and passes the lease down the whole line.
-  void serve_line(std::size_t waiters) {
-    const Bytes hot = fmt::format("{}line/{}", prefix_, places_.size());  // Nobody holds it yet.
+  // Queues this many behind one holder, and passes the lease down the whole queue.
+  void serve_queue(std::size_t waiters) {
+    const Bytes hot = fmt::format("{}line/{}", prefix_, waiters_.size());  // Nobody holds it yet.
     for (std::size_t i = 0; i <= waiters; ++i) write_as(i, Acquire{hot, {}, {1min}, 1min});
     flush();
     timings = {};
     for (std::size_t i = 0; i < waiters; ++i) {
       const std::size_t granted = handles_.size();
       write_as(i, Release{handles_.back()});
-      write_as(i + 1, Confirm{places_[places_.size() - waiters + i]});
+      write_as(i + 1, Confirm{waiters_[waiters_.size() - waiters + i]});
       flush();
       check(handles_.size() == granted + 1, "the next in line is served");
     }
@@ -176,7 +176,7 @@ class Fleet : nopaxos::OutputSink {
     timings.time([&] { machine.execute(clock_ += kRequestInterval * batch_, batch, *this); });
     wire::decode_each<Result>(replies_, [&](const Result& result) {
       if (const auto* granted = std::get_if<Granted>(&result)) handles_.push_back({granted->token});
-      if (const auto* queued = std::get_if<Queued>(&result)) places_.push_back({queued->place});
+      if (const auto* queued = std::get_if<Queued>(&result)) waiters_.push_back({queued->waiter});
     });
     bodies_.clear();
     replies_.clear();
@@ -192,7 +192,7 @@ class Fleet : nopaxos::OutputSink {
   std::mt19937_64 random_;
   std::vector<RequestNumber> numbers_;
   std::vector<Handle> handles_;
-  std::vector<Handle> places_;
+  std::vector<Handle> waiters_;
   std::vector<Bytes> bodies_;
   Bytes replies_;
   Duration clock_{};
@@ -261,7 +261,7 @@ void measure(std::size_t batch, std::size_t clients, const Bytes& prefix, std::s
   fleet.timings.report("die-off, by ticks");
 
   for (const std::size_t waiters : {100, 1000, 10'000, 30'000}) {
-    fleet.serve_line(std::min(waiters, clients - 1));
+    fleet.serve_queue(std::min(waiters, clients - 1));
     fleet.timings.report(fmt::format("line of {}", waiters));
   }
 

@@ -1,5 +1,5 @@
 // Times execution alone, on a log that a real cluster wrote. It restores a stopped replica's
-// snapshot, and runs its journal as the leader would. See journal/cheaper-requests.md.
+// snapshot, and runs its WAL as the leader would. See journal/cheaper-requests.md.
 //
 //   tidelock bench WORKLOAD --folder FOLDER
 //   replay_costs FOLDER/tidelock.toml [SECONDS [THREADS]]

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "leases/cost.h"
+#include "leases/admission/cost.h"
 #include "leases/machine/lease_machine.h"
 #include "wire/codec.h"
 

@@ -6,8 +6,8 @@
 #include <thread>
 #include <vector>
 
-#include "leases/operations.h"
-#include "leases/secrets.h"
+#include "leases/admission/secrets.h"
+#include "leases/operations/operations.h"
 #include "seal/client_channel.h"
 #include "seal/gate.h"
 #include "wire/codec.h"

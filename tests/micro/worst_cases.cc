@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
 #include "rig.h"
 
 namespace tidelock::leases {
@@ -16,7 +16,7 @@ Bytes long_name(std::size_t number, std::size_t size = kMaxName) {
 }
 Handle handle_of(const Result& result) {
   const auto* queued = std::get_if<Queued>(&result);
-  return {queued != nullptr ? queued->place : std::get<Granted>(result).token};
+  return {queued != nullptr ? queued->waiter : std::get<Granted>(result).token};
 }
 
 void full_table(Stopwatch& stopwatch) {
@@ -88,7 +88,7 @@ void crowded_names(Stopwatch& stopwatch) {
   rig.pass(3s, "500 names of 1000 holders expire together, each with a waiter");
 }
 
-void long_line(Stopwatch& stopwatch) {
+void long_queue(Stopwatch& stopwatch) {
   const std::size_t waiters = Limits{}.max_waiters;
   Rig rig(stopwatch, waiters + 1);
   const Handle lease = handle_of(rig.write(waiters, Acquire{"hot", {}, {1h}}));
@@ -99,7 +99,7 @@ void long_line(Stopwatch& stopwatch) {
   }
   for (int i = 0; i < 100; ++i) {
     rig.write(0, Confirm{last}, "confirm at the back of that line");
-    rig.write(0, ClearLine{"hot"}, "clear some of that line");
+    rig.write(0, ClearWaitQueue{"hot"}, "clear some of that line");
   }
   rig.write(0, Release{lease}, "release, with 1000 sharers to call");
   rig.pass(45s, "those 200,000 miss their turns, time out or are forgotten");
@@ -271,7 +271,7 @@ int main(int argc, char** argv) {
   for (const auto& [name, scenario] : {std::pair{"full_table", &full_table},
                                        {"long_names", long_names},
                                        {"crowded_names", crowded_names},
-                                       {"long_line", long_line},
+                                       {"long_line", long_queue},
                                        {"dying_fleet", dying_fleet},
                                        {"many_clients", many_clients},
                                        {"scheduling", scheduling},

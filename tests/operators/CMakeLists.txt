@@ -9,10 +9,11 @@ foreach(subject access audit elections exit_codes files hardening holders json m
 endforeach()
 # These need Chromium and Prometheus, which `make test` does not install.
 set_tests_properties(operators.page operators.prometheus PROPERTIES LABELS "operators;dashboards")
-# Not under a sanitizer: two need the Python library, and `room` would measure the sanitizer's memory.
+# Not under a sanitizer: most load our libraries, and `room` would measure the sanitizer's memory.
 if(TARGET tidelock_python)
-  foreach(subject released_programs room scheduling)
-    add_test(NAME operators.${subject} COMMAND ${apart} /usr/bin/python3 -B -m unittest ${subject}_test
+  foreach(subject released_programs room scheduling snippets.Python snippets.C snippets.Cpp)
+    string(REGEX REPLACE "^[a-z_]+" "\\0_test" tests ${subject})
+    add_test(NAME operators.${subject} COMMAND ${apart} /usr/bin/python3 -B -m unittest ${tests}
              WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
     set_tests_properties(operators.${subject} PROPERTIES LABELS operators
                          PROCESSORS ${cores_for_a_cluster}

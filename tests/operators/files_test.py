@@ -114,7 +114,10 @@ class Units(unittest.TestCase):
     def test_every_unit_has_the_common_settings_and_an_operators_own_has_none(self):
         ours = ROOT / "deploy/systemd"
         for unit in ours.glob("*.service"):
-            self.assertIn("User=tidelock", Path(f"{unit}.d/common.conf").read_text())
+            # Operators may have units of these names, which a folder of ours would also capture.
+            stands_alone = unit.stem in ("tidelock-audit", "tidelock-backup")
+            self.assertEqual(Path(f"{unit}.d").exists(), not stands_alone)
+            self.assertIn("User=tidelock", (unit if stands_alone else Path(f"{unit}.d/common.conf")).read_text())
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         (folder / "tidelock-backup.service").write_text(
             "[Service]\nType=oneshot\nExecStart=/bin/true\n")

@@ -1,14 +1,16 @@
 """The tutorial, the setup of three machines and some operators' recipes, run from the manual's own text."""
 
 import contextlib
+import json
 import os
 import re
 import signal
 import subprocess
 import textwrap
+from datetime import UTC, datetime
 from pathlib import Path
 
-from running import PROGRAM, ROOT, Configured, Running
+from running import PROGRAM, ROOT, Configured, Running, eventually
 
 NEXT = "-- the next command --"
 
@@ -40,13 +42,86 @@ class Tutorial(Running):
             self.assertEqual(without_tokens_and_times(output), without_tokens_and_times(expected), command)
 
 class Recipes(Running):
-    def test_each_command_succeeds(self):
+    def setUp(self):
+        super().setUp()
         self.environment["PATH"] = f"{Path(PROGRAM).parent}:{os.environ['PATH']}"
+
+    def shell(self, script):
+        ran = subprocess.run(["bash", "-ec", script], cwd=self.folder, env=self.environment, text=True,
+                             capture_output=True, timeout=600)
+        self.assertEqual(ran.returncode, 0, f"{script}: {ran.stderr}")
+        return ran.stdout
+
+    def first_line(self, command):
+        """Of a command that runs until it is stopped."""
+        process = self.spawn("-c", f"exec {command}".replace("$$", str(os.getpid())), program="bash", stdout=subprocess.PIPE)
+        return process.stdout.readline().decode()
+
+    def shows(self, example):
+        """The output has the example's fields, in their order."""
+        ((command, shown),) = steps(example)
+        fields = re.findall(r"\b\w+=", shown)
+        self.assertRegex(self.shell(command), "(?s)" + ".*".join(fields))
+
+    def test_each_command_succeeds(self):
         for page, heading in (("security.md", "## Keys and principals\n"), ("lifecycle.md", "## Back up\n")):
-            script = blocks(page, "sh", heading)[0]
-            ran = subprocess.run(["bash", "-ec", script], cwd=self.folder, env=self.environment, text=True,
-                                 capture_output=True, timeout=600)
-            self.assertEqual(ran.returncode, 0, f"{page}: {ran.stderr}")
+            self.shell(blocks(page, "sh", heading)[0])
+
+    def test_the_readmes_commands_and_the_example_of_run(self):
+        (self.folder / "build").symlink_to(Path(PROGRAM).parent)
+        for line in blocks("../README.md", "sh")[1].splitlines():
+            self.must("wait-healthy")
+            self.shell(f"set +e; {line}\ntest $? = {int('refused' in line)}")
+        (self.folder / "report.sh").write_text("#!/bin/sh\necho $TIDELOCK_NAME")
+        (self.folder / "report.sh").chmod(0o700)
+        self.assertEqual(self.shell(blocks("run.md", "sh")[0]), "nightly-report\n")
+
+    def test_passes_and_the_rivals_time(self):
+        self.must("add-principal", "runners", "runners.key", "--hold", "machine/")
+        for bearer in self.shell(blocks("monitor.md", "sh", "## Passes\n")[0]).split():
+            self.await_answer("metrics", 200, bearer)
+        self.assertIn("30", self.shell(blocks("leases.md", "sh")[0]))
+
+    def test_holding_and_cordons(self):
+        self.assertIn("name=printer token=", self.first_line(blocks("shell.md", "sh")[0]))
+        self.acquire("machine/7")
+        for command, shown in steps(blocks("scheduling.md", "console")[0]):
+            self.assertEqual(*map(without_tokens_and_times, (self.shell(f"{command} 2>&1 || true"), shown)))
+
+    def test_records_by_command_and_by_curl(self):
+        each, watch = blocks("records.md", "sh")
+        self.assertEqual(self.shell(each).count("queued"), 2)
+        self.must("set-principal", "default", "--admin", "jobs")
+        examples = blocks("gateway.md", "sh")
+        call = examples[0].partition("lease=")[0].replace("http://127.0.0.1:7481/", self.announced["gateway"]).replace("local/", "")
+        self.shell(call + next(each for each in examples if "put-record" in each))
+        self.assertIn("running", self.first_line(watch))
+        handles = [self.acquire(name)["handle"] for name in "ab"]
+        self.must("release", handles[1])
+        command, shown = next(each for each in examples if "keep-alive" in each).split("#")
+        self.assertEqual(self.shell(call + re.sub(r"\[.*\]", json.dumps(handles), command)).strip(), shown.strip())
+
+    def test_the_audit_trail(self):
+        get, why, ask = (each.replace("/var/log/tidelock", "trail") for each in blocks("audit.md", "console"))
+        add, record = blocks("audit.md", "sh")[0].replace("/var/log/tidelock", "trail").splitlines()
+        self.shell(add)
+        self.assertIn("recording=", self.first_line(record))
+        self.must("acquire", "machine/7", "--ttl", "3s", "--wait", "1m")
+        self.must("acquire", "machine/7", "--ttl", "10m", "--wait", "1m")
+        self.shows(why)
+        self.spawn("acquire", "machine/7", "--wait", "1h")
+        eventually(lambda: "waiting place=" in self.must("get", "machine/7"))
+        self.shows(get)
+        moment = datetime.now(UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+        command = steps(ask)[0][0].replace("03:12", moment)
+        eventually(lambda: "holder_count=1 at=" in (said := self.shell(f"{command} || true")) and "complete=true" in said)
+
+
+class Files(Configured):
+    def test_the_file_for_separate_machines_takes_the_proxies_and_the_spares(self):
+        _, fleet, proxies, _ = blocks("operate.md", "toml")
+        self.config.write_text("".join([fleet, proxies, *blocks("zones.md", "toml")]))
+        self.must("pass")  # It reads the file, and sends nothing.
 
 
 class ThreeMachines(Configured):

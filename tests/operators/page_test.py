@@ -9,6 +9,7 @@ from running import Running, eventually
 
 class Page(Running):
     proxies = 2
+    zoned = True
 
     def setUp(self):
         super().setUp()
@@ -30,6 +31,17 @@ class Page(Running):
 
     def type(self, field, keys):
         self.browser.find_element(By.ID, field).send_keys(keys)
+
+    def history_of(self, name):
+        """Returns the page's note. It asks again if the cluster was too slow for the monitor."""
+        def ask():
+            self.browser.execute_script("document.getElementById('history-note').textContent = 'asking'")
+            self.browser.find_element(By.ID, "history-name").clear()
+            self.type("history-name", name + "\n")
+            (note,) = eventually(lambda: (notes := self.texts("#history-note")) != ["asking"] and notes)
+            return (not note or "no right" in note) and [note]
+
+        return eventually(ask)[0]
 
     def test_the_link_from_up_shows_a_live_cluster_and_loads_nothing_from_elsewhere(self):
         self.browser.get(self.link)
@@ -91,6 +103,28 @@ class Page(Running):
         self.type("prefix", "mach")
         eventually(lambda: self.texts("#leases td:nth-child(-n+2)") == ["machine/7", "1"])
         self.assertEqual(self.texts("#leases img"), [])
+
+    def test_a_names_history_says_how_each_lease_ended_to_those_who_may_read_it(self):
+        first = self.acquire("machine/7")
+        self.must("release", first["handle"])
+        second = self.acquire("machine/7")
+        self.must("revoke", "machine/7")
+        self.acquire("payroll")
+        self.browser.get(f"{self.url}#{self.principal('runners', '--read', 'machine/')}")
+        self.sees("#state", "Serving")
+        self.assertEqual(self.history_of("machine/7"), "")
+        self.assertEqual(self.texts("#history td:is(:first-child, :last-child)"),
+                         [str(second["token"]), "revoked by operator; still held", str(first["token"]), "released"])
+
+        self.assertIn("no right to read", self.history_of("payroll"))
+        self.assertEqual(self.texts("#history td"), [])
+
+    def test_it_shows_the_zones_and_which_must_not_be_lost(self):
+        self.browser.get(self.link)
+        self.sees("#zones span", "zone a could be lost")
+        self.assertEqual(self.texts("#replica-4 .zone"), ["c"])
+        self.kill(4)
+        self.sees("#zones span", "zone a must not be lost")
 
     def test_a_viewer_sees_nothing_without_a_pass_and_only_their_own_names_with_one(self):
         self.acquire("machine/7")

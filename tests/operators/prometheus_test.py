@@ -24,6 +24,7 @@ class Rules(unittest.TestCase):
 
 class Scraped(Running):
     proxies = 2
+    zoned = True
 
     def setUp(self):
         super().setUp()
@@ -48,6 +49,7 @@ class Scraped(Running):
             self.acquire(name)
         eventually(lambda: self.query('tidelock_table_entries{table="leases"} == 3'))
         eventually(lambda: self.query("sum(tidelock_request_duration_seconds_count) >= 3"))
+        eventually(lambda: self.query("count(tidelock_replica_sync_duration_seconds_count > 0) == 5"))
         eventually(lambda: self.query("sum(tidelock_up) == 10"))
         eventually(lambda: self.query(
             f'tidelock_replica_leading{{server="replica-{self.status()["leader"]}"}} == 1'))

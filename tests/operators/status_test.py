@@ -20,10 +20,12 @@ class Status(Running):
         self.assertRegex(ran.stdout, rf"\n{said[1]} +{self.host}:\d+ +\d+ +leading +verified +yes +0 ")
 
     def test_it_serves_while_its_leader_is_at_an_address_that_the_file_no_longer_has(self):
+        """The file has other members than the servers, so their addresses are of no use to it."""
         def seen_without_the_leader():
             self.config.write_text(whole)
             leader = eventually(lambda: (seen := self.status())["healthy"] and seen)["leader"]
-            self.config.write_text(whole.replace(f":740{leader}", ":7420"))
+            self.config.write_text(whole.replace(f":740{leader}", ":7420")
+                                   + "\n[members]\nversion = 1\nfounders = 5\n")
             ran = self.tidelock("status")
             return "leading" not in ran.stdout and ran.returncode == 0 and ran  # Or it failed over.
 
@@ -31,6 +33,11 @@ class Status(Running):
         self.assertRegex(eventually(seen_without_the_leader).stdout, r"^serving: a read was answered")
         self.await_answer("readyz/all", 503)
         self.await_answer("readyz", 200)
+
+    def test_it_finds_a_replica_whose_address_in_the_file_is_outdated(self):
+        eventually(lambda: self.status()["healthy"])
+        self.config.write_text(self.config.read_text().replace(":7402", ":7420"))
+        self.glance(rf"\n2 +{self.host}:7402 +\d+ +(leading|following) +verified +yes ")
 
     def test_as_replicas_fail_it_says_why_and_following_its_advice_helps(self):
         self.kill(3)

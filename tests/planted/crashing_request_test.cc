@@ -63,8 +63,8 @@ TEST_F(CrashingRequest, IsNamedAndAnAcceptedLossGetsPastIt) {
   }
 }
 
-// The followers die only once the write is saved, and by then the leader has answered it.
-TEST_F(CrashingRequest, ThatWasAnsweredLosesNeitherItsTokenNorItsBelief) {
+// The followers die only once the write is committed, and by then the leader has answered it.
+TEST_F(CrashingRequest, ThatWasAnsweredLosesNeitherItsTokenNorItsValidity) {
   start();
   auto ada = client->acquire("please-kill-followers", {.ttl = 5s, .auto_renew = false}).wait();
   ASSERT_TRUE(ada);

@@ -56,7 +56,7 @@ void swallow_renewals(Fate& fate) {
   fate.garbled = true;
 }
 
-// They are executed, so beliefs lapse and no lease is lost.
+// They are executed, so local validities lapse and no lease is lost.
 void say_renewals_are_denied(Fate& fate) {
   if (renews(fate)) fate.answer = Failed{Failed::Reason::kDenied};
 }

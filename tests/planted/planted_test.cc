@@ -137,7 +137,7 @@ TEST_F(Planted, LeasesThatLastAnExtraHourExpireLateAndKeepWaitersWaiting) {
   EXPECT_EQ(exit_code, 1);
 }
 
-TEST_F(Planted, RevokedRenewalsDoNotCompleteAndBeliefsLapse) {
+TEST_F(Planted, RevokedRenewalsDoNotCompleteAndValiditiesLapse) {
   run("revoked", kJobs);
   EXPECT_GT(ended("revoked"), 0);
   EXPECT_GE(not_completed(), ended("revoked"));
@@ -162,7 +162,7 @@ TEST_F(Planted, AnOutageDoesNotExcuseALostLease) {
   EXPECT_EQ(exit_code, 1);
 }
 
-TEST_F(Planted, LapsedBeliefsFailARunThatLosesNoLease) {
+TEST_F(Planted, LapsedValiditiesFailARunThatLosesNoLease) {
   run("denied", kJobs);
   EXPECT_EQ(result.at("holders_watched"), ended("granted"));
   EXPECT_EQ(result.at("least_belief_left_ms"), 0);
@@ -195,7 +195,7 @@ TEST_F(Planted, ARenewalThatIsAcknowledgedButNotAppliedIsAViolation) {
 }
 
 // The service keeps the leases through the outage, rightly, and renewals then revive them.
-TEST_F(Planted, AnOutageLongerThanTheTtlLapsesBeliefsAndIsNoLateExpiry) {
+TEST_F(Planted, AnOutageLongerThanTheTtlLapsesValiditiesAndIsNoLateExpiry) {
   run("none", kJobs, "[[faults]]\nat_s = 1\ndo = 'pause'\ntarget = 'all-replicas'\nfor_s = 2.5");
   EXPECT_GT(result.at("beliefs_lapsed"), 0);
   EXPECT_FALSE(result.at("slow_intervals").empty());
@@ -217,7 +217,8 @@ TEST_F(Planted, LeasesThatAreKeptWhileTheProxiesAreDownAreNoLateExpiry) {
   EXPECT_EQ(result.at("violations"), 0);
 }
 
-// Nine in ten clients of the first population are rows, which keep their own records and beliefs.
+// Nine in ten clients of the first population are rows, which keep their own records and local
+// validities.
 struct PlantedAmongRows : Planted {
   void run(std::string_view bug, std::string_view workload, std::string_view more = "") {
     std::string shared(workload);
@@ -252,7 +253,7 @@ TEST_F(PlantedAmongRows, LeasesRenewByKeepAlives) {
   EXPECT_GT(result.at("keep_alives"), ended("renewed") / 6);
 }
 
-TEST_F(PlantedAmongRows, RevokedRenewalsLapseEveryBelief) {
+TEST_F(PlantedAmongRows, RevokedRenewalsLapseEveryValidity) {
   run("revoked", kJobs);
   EXPECT_EQ(result.at("beliefs_lapsed"), ended("granted"));
 }
@@ -264,7 +265,7 @@ TEST_F(PlantedAmongRows, RenewalsThatAreNeverAnsweredLoseLiveLeases) {
   EXPECT_THAT(failures(), ElementsAre("live_leases_lost", "beliefs_lapsed"));
 }
 
-TEST_F(PlantedAmongRows, LapsedBeliefsFailARunThatLosesNoLease) {
+TEST_F(PlantedAmongRows, LapsedValiditiesFailARunThatLosesNoLease) {
   run("denied", kJobs);
   EXPECT_EQ(result.at("holders_watched"), ended("granted"));
   EXPECT_THAT(failures(), ElementsAre("beliefs_lapsed"));

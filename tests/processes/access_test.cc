@@ -28,7 +28,7 @@ class Access : public Running {
     ASSERT_THAT(patiently(fmt::format("add-principal runners {} {}", key, flags)),
                 Exits(0, "name=runners"));
   }
-  Client runner(Millis patience = 60s) const { return Client({file, key, patience, patience}); }
+  Client runner(Millis timeout = 60s) const { return Client({file, key, timeout, timeout}); }
 
   const std::string key = folder.path() / "runners.key";
 };

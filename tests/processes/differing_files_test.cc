@@ -2,7 +2,7 @@
 #include <fstream>
 
 #include "config/members.h"
-#include "nopaxos/state/ledger.h"
+#include "nopaxos/state/log_store.h"
 #include "processes/losing.h"
 #include "processes/made_disks.h"
 #include "processes/version_1.h"
@@ -25,17 +25,17 @@ class DifferingFiles : public Losing {
     storage::PosixDisk disk(options);
     storage::Storage storage(disk, options.owner, net::system_entropy, config.layout);
     ASSERT_EQ(storage.snapshots().latest(), nullptr);
-    nopaxos::Ledger ledger(storage.journal(), {}, storage.take_recovered());
-    ledger.advance_sync_point(ledger.log().end());
-    nopaxos::ClusterConfig next = ledger.log().config();
+    nopaxos::LogStore log_store(storage.wal(), {}, storage.take_recovered());
+    log_store.advance_sync_point(log_store.log().end());
+    nopaxos::ClusterConfig next = log_store.log().config();
     ++next.number;
     next.members = members;
-    ledger.append(next);
+    log_store.append(next);
     ASSERT_TRUE(eventually([&] {
       storage.poll();
-      ledger.note_syncs();
-      ledger.write();
-      return ledger.durable_end() == ledger.log().end();
+      log_store.note_syncs();
+      log_store.write();
+      return log_store.durable_end() == log_store.log().end();
     }));
   }
 
@@ -56,11 +56,11 @@ TEST_F(DifferingFiles, AReplicaThatRestartsDuringAChangeStillIgnoresItsFilesLimi
   run({0});
   const ClusterStatus status =
       cluster->await([](const ClusterStatus& now) { return now.replicas[0].has_value(); }, 60s);
-  EXPECT_EQ(status.replicas[0]->process.charter, identity_of(config));
+  EXPECT_EQ(status.replicas[0]->process.config_fingerprint, identity_of(config));
 }
 
 // No file lists that learner, so nobody could start it or remove it.
-TEST_F(DifferingFiles, AnAcceptedLossDropsALearnerWhoseAdditionWasNotSaved) {
+TEST_F(DifferingFiles, AnAcceptedLossDropsALearnerWhoseAdditionWasNotCommitted) {
   const std::string address = config.replicas[0].address.with_port(7555).text();
   nopaxos::MemberList members = config::list_members(config);
   members.group = {config.protocol.group.members().voters, {}, {1}};
@@ -73,7 +73,7 @@ TEST_F(DifferingFiles, AnAcceptedLossDropsALearnerWhoseAdditionWasNotSaved) {
   EXPECT_THAT(tidelock("add-replica " + address), Exits(0, "added replica 5"));
 }
 
-TEST_F(DifferingFiles, AnAcceptedLossFinishesARemovalThatWasNotSaved) {
+TEST_F(DifferingFiles, AnAcceptedLossFinishesARemovalThatWasNotCommitted) {
   nopaxos::MemberList members = config::list_members(config);
   members.group = {config.protocol.group.members().voters, {}, {1}};
   members.group.voters[4] = false;

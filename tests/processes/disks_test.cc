@@ -6,7 +6,7 @@
 #include <sstream>
 #include <thread>
 
-#include "admin/diagnosis.h"
+#include "admin/status/diagnosis.h"
 #include "net/clock.h"
 #include "net/udp_socket.h"
 #include "processes/made_disks.h"
@@ -57,7 +57,7 @@ class Disks : public Running {
   }
   // NOLINTEND(concurrency-mt-unsafe)
 
-  void trim_journals_early() {
+  void trim_wals_early() {
     config.layout.segment_bytes = 64 << 10;
     config.protocol.snapshot_after_bytes = 64 << 10;
     config.protocol.log_tail_bytes = 0;
@@ -69,12 +69,13 @@ class Disks : public Running {
     }
   }
 
-  // Until the first `count` replicas know that all which any of them has logged by now is saved.
-  ClusterStatus await_saved_on(std::uint8_t count) {
+  // Until the first `count` replicas know that all which any of them has logged by now is
+  // committed.
+  ClusterStatus await_committed_on(std::uint8_t count) {
     nopaxos::Slot end;
     const auto all_know = [&](const ClusterStatus& status) {
       return std::all_of(status.replicas.begin(), status.replicas.begin() + count,
-                         [&](auto& it) { return it && it->status.standing.sync_point >= end; });
+                         [&](auto& it) { return it && it->status.hard_state.sync_point >= end; });
     };
     const ClusterStatus now = cluster->await(all_know, 60s);
     for (const auto& report : now.replicas) end = report ? std::max(end, report->status.end) : end;
@@ -85,12 +86,12 @@ class Disks : public Running {
       bool found = false;
       for (const auto& entry : fs::directory_iterator(config.replicas[replica].data)) {
         if (!entry.path().filename().string().starts_with("journal-")) continue;
-        std::fstream journal(entry.path());
+        std::fstream wal(entry.path());
         std::ostringstream bytes;
-        bytes << journal.rdbuf();
+        bytes << wal.rdbuf();
         const std::size_t at = bytes.view().find("printer");
         if (at == std::string_view::npos) continue;
-        journal.seekp(static_cast<std::streamoff>(at)) << "damaged";
+        wal.seekp(static_cast<std::streamoff>(at)) << "damaged";
         found = true;
       }
       return found;
@@ -111,7 +112,7 @@ class Disks : public Running {
     }
     return newest;
   }
-  bool journals_are_replaced_after(const std::function<void(std::uint8_t)>& damage) {
+  bool wals_are_replaced_after(const std::function<void(std::uint8_t)>& damage) {
     std::array<storage::SegmentNumber, 5> before;
     for (std::uint8_t replica = 0; replica < 5; ++replica) {
       before[replica] = newest_segment(replica).number;
@@ -127,7 +128,7 @@ class Disks : public Running {
     stop_replicas();
     start_replicas();
     return std::ranges::count_if(cluster->status().replicas, [](const auto& report) {
-      return report && report->status.standing.trust == nopaxos::Trust::kLost;
+      return report && report->status.hard_state.trust == nopaxos::Trust::kLost;
     });
   }
 
@@ -151,7 +152,7 @@ TEST_F(Disks, AReplicaRaisesItsLimitOfOpenFilesOrRefusesToStart) {
 }
 
 // The kernel stalls the thread that makes this table grow.
-TEST_F(Disks, AReplicasTableOfDescriptorsHasRoomForAWholeJournalFromTheStart) {
+TEST_F(Disks, AReplicasTableOfDescriptorsHasRoomForAWholeWalFromTheStart) {
   const auto report = start().replicas[0];
   ASSERT_TRUE(report);
   std::ifstream status(fmt::format("/proc/{}/status", report->process.pid));
@@ -170,10 +171,11 @@ TEST_F(Disks, ALogThatHasLeftMemoryServesALaggardAndARestart) {
   write_several_segments();  // More slots than a laggard asks the sequencer for.
   const auto all_execute_without_a_snapshot = [&] {
     const ClusterStatus healthy = await_health();
-    const nopaxos::Slot saved = healthy.replicas[*healthy.leader()]->status.standing.sync_point;
+    const nopaxos::Slot committed =
+        healthy.replicas[*healthy.leader()]->status.hard_state.sync_point;
     return eventually([&] {
       return std::ranges::all_of(cluster->status().replicas, [&](const auto& report) {
-        return report && report->status.executed >= saved && report->leases == 1 &&
+        return report && report->status.executed >= committed && report->leases == 1 &&
                report->status.trimmed == nopaxos::Slot{};
       });
     });
@@ -193,7 +195,7 @@ TEST_F(Disks, DamageToALogThatHasLeftMemoryStopsNoReplicaAndTheLaggardGetsASnaps
   cluster->kill(replica_member(4));
   hold_printer();
   write_several_segments();
-  const ClusterStatus before = await_saved_on(4);
+  const ClusterStatus before = await_committed_on(4);
   for (std::uint8_t replica = 0; replica < 4; ++replica) damage_printers_entry(replica);
   // A sequencer could send that stamp again. Its controller restarts it.
   for (const std::uint8_t sequencer : {0, 1}) cluster->kill(sequencer_member(sequencer));
@@ -213,8 +215,8 @@ TEST_F(Disks, BytesThatAreOverwrittenUnderEveryRunningReplicaLoseNoLease) {
   hold_printer();
   write_several_segments();
   std::this_thread::sleep_for(2s);  // The latest pages are read back.
-  await_saved_on(5);
-  ASSERT_TRUE(journals_are_replaced_after([&](auto replica) { damage_printers_entry(replica); }));
+  await_committed_on(5);
+  ASSERT_TRUE(wals_are_replaced_after([&](auto replica) { damage_printers_entry(replica); }));
   EXPECT_EQ(lost_disks_after_a_restart(), 0);
   EXPECT_TRUE(printer_is_held());
 }
@@ -224,9 +226,9 @@ TEST_F(Disks, ASnapshotThatIsOverwrittenUnderEveryRunningReplicaLosesNoLease) {
   hold_printer();
   write_several_segments();
   std::this_thread::sleep_for(2s);  // The latest pages are read back.
-  await_saved_on(5);
-  ASSERT_TRUE(journals_are_replaced_after([&](auto replica) { damage_printers_entry(replica); }));
-  ASSERT_TRUE(journals_are_replaced_after(
+  await_committed_on(5);
+  ASSERT_TRUE(wals_are_replaced_after([&](auto replica) { damage_printers_entry(replica); }));
+  ASSERT_TRUE(wals_are_replaced_after(
       [&](auto replica) { overwrite(replica, "snapshot-000", storage::kPage); }));
   EXPECT_EQ(lost_disks_after_a_restart(), 0);
   EXPECT_TRUE(printer_is_held());
@@ -246,7 +248,7 @@ TEST_F(Disks, FilesThatAreOnlyCopiedOrTouchedAreNotReplaced) {
   await_health();
 }
 
-// A restart cannot know that the file was a spare, and not the journal's end.
+// A restart cannot know that the file was a spare, and not the WAL's end.
 TEST_F(Disks, AHeaderThatIsOverwrittenUnderEveryRunningReplicaLosesNoLease) {
   start();
   hold_printer();
@@ -275,13 +277,13 @@ TEST_F(Disks, ASparesHeaderThatIsOverwrittenAgainStopsNoReplica) {
   EXPECT_EQ(await_health().replicas[0]->process.pid, before.replicas[0]->process.pid);
 }
 
-// The snapshot that would mend the journal waits until a further slot is saved.
+// The snapshot that would mend the WAL waits until a further slot is committed.
 TEST_F(Disks, BytesThatAreOverwrittenDuringAnOutageAreMended) {
   start();
   hold_printer();
   write_several_segments();
   std::this_thread::sleep_for(2s);  // The latest pages are read back.
-  await_saved_on(5);
+  await_committed_on(5);
   for (const std::uint8_t replica : {1, 2, 3, 4}) cluster->kill(replica_member(replica));
   damage_printers_entry(0);
   std::this_thread::sleep_for(4s);
@@ -289,14 +291,14 @@ TEST_F(Disks, BytesThatAreOverwrittenDuringAnOutageAreMended) {
   cluster->start(replica_member(0));
   const ClusterStatus after =
       cluster->await([](const ClusterStatus& status) { return status.replicas[0].has_value(); });
-  KNOWN_ISSUE(after.replicas[0]->status.standing.trust != nopaxos::Trust::kLost);
+  KNOWN_ISSUE(after.replicas[0]->status.hard_state.trust != nopaxos::Trust::kLost);
 }
 
 TEST_F(Disks, ThreeDamagedDisksSayWhatTheyLackAndAreRepairedByOnePeer) {
   start();
   hold_printer();
   write_several_segments();
-  await_saved_on(5);
+  await_committed_on(5);
   stop_replicas();
   for (const std::uint8_t replica : {0, 1, 2}) {
     damage_printers_entry(replica);
@@ -310,7 +312,7 @@ TEST_F(Disks, ThreeDamagedDisksSayWhatTheyLackAndAreRepairedByOnePeer) {
   };
   const ClusterStatus before =
       cluster->await(all_three([](const ReplicaReport& it) { return it.lacks.has_value(); }), 60s);
-  EXPECT_EQ(before.replicas[0]->status.standing.trust, nopaxos::Trust::kLost);
+  EXPECT_EQ(before.replicas[0]->status.hard_state.trust, nopaxos::Trust::kLost);
   EXPECT_THAT(diagnose(before, config).at(0).problem,
               testing::HasSubstr("replica 0 is repairing its damaged disk, and lacks slots"));
 
@@ -561,9 +563,9 @@ TEST_F(Disks, ACopyFromBeforeARunWithASecondMarkerDoesNotPassForVerified) {
   EXPECT_TRUE(printer_is_held());
 }
 
-// The markers that they left behind name writes that their journals have since trimmed.
+// The markers that they left behind name writes that their WALs have since trimmed.
 TEST_F(Disks, OnesThatMoveAwayAndBackAreNotLost) {
-  trim_journals_early();
+  trim_wals_early();
   start();
   const auto move_to = [&](const std::vector<config::Replica>& machines) {
     stop_replicas();
@@ -611,7 +613,7 @@ TEST_F(Disks, OnesThatWereRebuiltElsewhereAndMoveInAreNotLost) {
 
 // A rebuilt disk numbers its writes from 1, so its marker is behind all that the old one has kept.
 TEST_F(Disks, OldVolumesThatArePutBackAfterARebuildAreLost) {
-  trim_journals_early();
+  trim_wals_early();
   start();
   write_several_segments();
   for (std::uint8_t replica = 0; replica < 5; ++replica) {
@@ -626,7 +628,7 @@ TEST_F(Disks, OldVolumesThatArePutBackAfterARebuildAreLost) {
   start_replicas();
   cluster->await([](const ClusterStatus& status) {
     return std::ranges::all_of(status.replicas, [](const auto& report) {
-      return report && report->status.standing.trust == nopaxos::Trust::kLost;
+      return report && report->status.hard_state.trust == nopaxos::Trust::kLost;
     });
   });
 }
@@ -666,7 +668,7 @@ TEST_F(Disks, OneFileThatIsUnreadableForOneStartCondemnsNone) {
   };
   const ClusterStatus status = cluster->await(answer, 60s);
   for (const std::uint8_t replica : {0, 1, 2}) {
-    ASSERT_EQ(status.replicas[replica]->status.standing.trust, nopaxos::Trust::kLost);
+    ASSERT_EQ(status.replicas[replica]->status.hard_state.trust, nopaxos::Trust::kLost);
   }
   stop_replicas();
   start_replicas();

@@ -1,4 +1,4 @@
-// Preloaded into a replica, this makes reads of its journal fail: with FAILING_READS=once only the
+// Preloaded into a replica, this makes reads of its WAL fail: with FAILING_READS=once only the
 // first, and otherwise all. With FAILING_READS=everywhere, so do those of its probe.
 #undef _FORTIFY_SOURCE  // Which would define pread() inline.
 #include <sys/syscall.h>

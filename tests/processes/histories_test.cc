@@ -1,8 +1,8 @@
 // Clusters that are made again, by `init` or `restore`, while someone believes in an old lease.
 #include <fstream>
 
-#include "admin/backup.h"
-#include "admin/restore.h"
+#include "admin/recovery/backup.h"
+#include "admin/recovery/restore.h"
 #include "base/error.h"
 #include "net/clock.h"
 #include "processes/losing.h"
@@ -669,7 +669,7 @@ TEST_F(Restoring, IssuesNoTokenBeforeTheSessionOfAPausedClusterHasLapsed) {
   EXPECT_GT(await_grant("scanner", 1s).token(), newer);
 }
 
-// The old side never stops saving, so its session never lapses.
+// The old side never stops committing, so its session never lapses.
 TEST_F(Restoring, TokensGrowThoughTheOldClusterServesOn) {
   config.limits.max_ttl = successor.limits.max_ttl = 1s;
   config.protocol.failure_timeout = NoFailover::kFailureTimeout;
@@ -689,7 +689,7 @@ TEST_F(Restoring, TokensGrowThoughTheOldClusterServesOn) {
   KNOWN_ISSUE(later > newer);
 }
 
-// What it has executed is ahead of what is saved, and nothing more can be saved.
+// What it has executed is ahead of what is committed, and nothing more can be committed.
 TEST_F(Restoring, ALeaderThatIsLeftAloneGivesABackup) {
   config.protocol.failure_timeout = NoFailover::kFailureTimeout;
   const std::uint8_t leader = start().leader().value();
@@ -699,7 +699,7 @@ TEST_F(Restoring, ALeaderThatIsLeftAloneGivesABackup) {
   const ClusterStatus status = cluster->await(
       [&](const ClusterStatus& now) { return now.replicas[leader] && !now.leader(); }, 60s);
   const nopaxos::ReplicaStatus& alone = status.replicas[leader]->status;
-  if (alone.executed <= alone.standing.sync_point) GTEST_SKIP() << "a failover hid it";
+  if (alone.executed <= alone.hard_state.sync_point) GTEST_SKIP() << "a failover hid it";
   Shell taking(fmt::format("timeout 60 '{}' backup {} --config '{}' 2>&1", TIDELOCK_PROGRAM, backup,
                            file.string()));
   ASSERT_THAT(taking.rest(), HasSubstr("the cluster is not serving"));
@@ -708,26 +708,26 @@ TEST_F(Restoring, ALeaderThatIsLeftAloneGivesABackup) {
 
 TEST_F(Restoring, AHaltedReplicaGivesNoBackupIfAnotherHasMore) {
   start();
-  const auto saved = [](const ClusterStatus& status, std::uint8_t replica) {
+  const auto committed = [](const ClusterStatus& status, std::uint8_t replica) {
     const auto& report = status.replicas[replica];
-    return report ? report->status.standing.sync_point : nopaxos::Slot{};
+    return report ? report->status.hard_state.sync_point : nopaxos::Slot{};
   };
   // Beyond `slot` by enough that its disk says so too.
-  const auto await_saved = [&](std::uint8_t replica, nopaxos::Slot slot) {
+  const auto await_committed = [&](std::uint8_t replica, nopaxos::Slot slot) {
     const auto beyond = [&](const ClusterStatus& now) {
-      return lead(saved(now, replica), slot) > 20;
+      return lead(committed(now, replica), slot) > 20;
     };
     return cluster->await(beyond, 60s).replicas[replica].value().status.end;
   };
-  const nopaxos::Slot halt = await_saved(0, {});
-  await_saved(0, halt);
+  const nopaxos::Slot halt = await_committed(0, {});
+  await_committed(0, halt);
   const std::string key = folder.path() / "late.key";
   ASSERT_THAT(tidelock("add-principal late " + key + " --read x --timeout 60s"), Exits(0, ""));
   const ClusterStatus added = await_health();
   const nopaxos::Slot end =
-      await_saved(1, added.sequencers[added.active_sequencer().value()]->status.saved);
+      await_committed(1, added.sequencers[added.active_sequencer().value()]->status.committed);
   cluster->kill(replica_member(1));
-  await_saved(0, await_saved(0, end));
+  await_committed(0, await_committed(0, end));
   for (const std::uint8_t replica : {0, 2, 3, 4}) cluster->kill(replica_member(replica));
 
   cluster->start(replica_member(1));
@@ -746,13 +746,14 @@ TEST_F(Restoring, AHaltedReplicaGivesNoBackupIfAnotherHasMore) {
 
 TEST_F(Restoring, ABackupChoosesAgainIfItsDonorHaltsAfterTheSurvey) {
   start();
-  const auto saved_beyond = [](std::uint64_t slot) {
+  const auto committed_beyond = [](std::uint64_t slot) {
     return [slot](const ClusterStatus& now) {
-      return now.replicas[0] && now.replicas[0]->status.standing.sync_point.value > slot;
+      return now.replicas[0] && now.replicas[0]->status.hard_state.sync_point.value > slot;
     };
   };
-  const nopaxos::Slot halt = cluster->await(saved_beyond(20), 60s).replicas[0].value().status.end;
-  cluster->await(saved_beyond(halt.value + 60), 60s);
+  const nopaxos::Slot halt =
+      cluster->await(committed_beyond(20), 60s).replicas[0].value().status.end;
+  cluster->await(committed_beyond(halt.value + 60), 60s);
   for (const std::uint8_t replica : {0, 1, 2, 3, 4}) cluster->kill(replica_member(replica));
   config.protocol.halt_at_slot = halt.value;
   std::ofstream(file) << config::format(config, file);

@@ -118,7 +118,8 @@ TEST_F(Lifecycle, AReplicaMovesAndItsOldMachineCannotComeBackAsItWas) {
   for (const Member member : spared) cluster->start(member);
   ASSERT_THAT(tidelock("wait-healthy"), Exits(0, "can be stopped"));
 
-  ASSERT_EQ(cluster->status(10s).replicas[moved]->status.standing.trust, nopaxos::Trust::kVerified);
+  ASSERT_EQ(cluster->status(10s).replicas[moved]->status.hard_state.trust,
+            nopaxos::Trust::kVerified);
   config.replicas[moved] = old_machine;
   write_config();
   newcomer.signal(SIGTERM);

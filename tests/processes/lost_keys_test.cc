@@ -24,13 +24,14 @@ class LostKeys : public Losing {
   // Replicas 0 and 1 hear of nothing after this.
   void leave_two_behind() {
     const auto known = [](const ClusterStatus& status) {
-      return status.healthy() && status.replicas[0]->status.standing.sync_point > nopaxos::Slot{20};
+      return status.healthy() &&
+             status.replicas[0]->status.hard_state.sync_point > nopaxos::Slot{20};
     };
     const nopaxos::Slot end = cluster->await(known, 60s).replicas[0]->status.end;
     cluster->await(
         [&](const ClusterStatus& status) {
           return std::ranges::all_of(status.replicas, [&](const auto& report) {
-            return report && report->status.standing.sync_point > end;
+            return report && report->status.hard_state.sync_point > end;
           });
         },
         60s);

@@ -3,7 +3,7 @@
 #include <future>
 #include <set>
 
-#include "admin/init.h"
+#include "admin/founding/init.h"
 #include "processes/fleet.h"
 #include "processes/losing.h"
 

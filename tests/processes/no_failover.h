@@ -9,7 +9,7 @@
 #include <regex>
 #include <set>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 
 namespace tidelock::server {
 
@@ -28,7 +28,7 @@ class NoFailover {
     for (const nopaxos::Reason reason : planned) planned_.emplace(name(reason));
     const ClusterStatus status = cluster.await(&ClusterStatus::answers_requests, 60s);
     const nopaxos::ReplicaStatus& leader = status.replicas[*status.leader()]->status;
-    last_before_ = {{"view", leader.standing.promised.number.value},
+    last_before_ = {{"view", leader.hard_state.promised.number.value},
                     {"session", leader.session.number.value}};
     for (std::size_t index = 0; index < status.replicas.size(); ++index) {
       logs_.push_back(cluster.log_file(replica_member(index)));

@@ -33,13 +33,13 @@ class ClusterRecords : public Losing {
     for (std::string line; std::getline(held, line);) lines.push_back(nlohmann::json::parse(line));
     return lines;
   }
-  void await_saved_everywhere() {
+  void await_committed_everywhere() {
     const ClusterStatus now = await_health();
     const nopaxos::Slot end = now.replicas[*now.leader()]->status.end;
     cluster->await([&](const ClusterStatus& later) {
-      std::ignore = client->acquire("pulse").wait();  // An idle cluster saves no more slots.
+      std::ignore = client->acquire("pulse").wait();  // An idle cluster commits no more slots.
       return std::ranges::all_of(later.replicas, [&](const auto& report) {
-        return report && report->status.standing.sync_point > end + 20;
+        return report && report->status.hard_state.sync_point > end + 20;
       });
     });
   }
@@ -172,12 +172,12 @@ TEST_F(ClusterRecords, ARestoreKeepsThemAboveEveryEarlierRevision) {
 TEST_F(ClusterRecords, AnAcceptedLossKeepsThemAndSavesTheCommitsThatItDoesNotApply) {
   start_with_a_space();
   jobs().put("k", "applied").wait().value();
-  await_saved_everywhere();
+  await_committed_everywhere();
   const ClusterStatus before = await_health();
   config.protocol.halt_at_slot = before.replicas[*before.leader()]->status.end.value;
   const std::string value(3000, 'v');
   const Token confirmed_at = jobs().put("k", value).wait()->revision;
-  await_saved_everywhere();
+  await_committed_everywhere();
   stop({0, 1, 2, 3, 4});
   std::ofstream(file) << config::format(config, file);
   run({0, 1, 2, 3, 4});
@@ -200,11 +200,11 @@ TEST_F(ClusterRecords, AnAcceptedLossFromARunningLeaderDoesNotKeepACommitThatOnl
   config.protocol.failure_timeout = NoFailover::kFailureTimeout;
   start_with_a_space();
   jobs().put("k", "confirmed").wait().value();
-  await_saved_everywhere();
+  await_committed_everywhere();
   Client hasty({.config_file = file, .retry_for = 2s, .resolve_for = 1ms});
   // From then on it is registered, and has no call out.
   ASSERT_TRUE(eventually([&] { return bool(hasty.space("jobs").erase("absent").wait()); }));
-  await_saved_everywhere();
+  await_committed_everywhere();
   const std::uint8_t leader = *await_health().leader();
   const auto each_follower = [&](const auto& act) {
     for (std::uint8_t replica = 0; replica < 5; ++replica) {

@@ -127,7 +127,7 @@ class StolenRoleKey : public Attacks {
     return address_of(member_at(node), config).resolve();
   }
   [[nodiscard]] Bytes framed(const nopaxos::Message& message) const {
-    return wire::encode(charter_of(config)) + wire::encode(message);
+    return wire::encode(config_fingerprint_of(config)) + wire::encode(message);
   }
   Bytes from_proxy(seal::PeerChannel& proxy, nopaxos::Node to, const nopaxos::Message& what) const {
     Bytes datagram;
@@ -214,7 +214,7 @@ void StolenRoleKey::expect_proxies_are_confined() {
     }
     for (const Caller caller : {as_operator, as_default}) forward(caller);
     for (const Bytes& bytes : heard_by(proxy)) {
-      wire::Cursor in(ByteView(bytes).substr(sizeof(Charter)));
+      wire::Cursor in(ByteView(bytes).substr(sizeof(ConfigFingerprint)));
       Message message;
       wire::get(in, message);
       const auto* down = std::get_if<Downstream>(&message);

@@ -8,7 +8,7 @@
 #include "processes/proxies.h"
 #include "seal/key_file.h"
 #include "seal/peer_channel.h"
-#include "server/charter.h"
+#include "server/config_fingerprint.h"
 #include "server/operator_codec.h"
 #include "support/admin_right.h"
 #include "support/known_issue.h"
@@ -168,9 +168,9 @@ TEST_F(StolenProxyKey, NothingThatItMadeOutlastsARotationAndARetirement) {
   ASSERT_THAT(tidelock(thiefs_list + " --timeout 60s"), Exits(0, "name=witness"));
 
   constexpr std::uint8_t kFalseProxy = 5;
-  const Bytes charter = wire::encode(identity_of(config));
+  const Bytes config_fingerprint = wire::encode(identity_of(config));
   ASSERT_TRUE(eventually([&] {
-    send_as(nopaxos::proxy_node(kFalseProxy), sequencer_member(0), "tag!" + charter);
+    send_as(nopaxos::proxy_node(kFalseProxy), sequencer_member(0), "tag!" + config_fingerprint);
     return knows_proxy(kFalseProxy);
   }));
   nopaxos::MemberNews lie{.members = config::list_members(config)};
@@ -181,7 +181,7 @@ TEST_F(StolenProxyKey, NothingThatItMadeOutlastsARotationAndARetirement) {
   }
   ASSERT_TRUE(eventually([&] {
     send_as(nopaxos::sequencer_node(2), proxy_member(0),
-            charter + wire::encode(nopaxos::Message(lie)));
+            config_fingerprint + wire::encode(nopaxos::Message(lie)));
     return follows_members(lie.members.version());
   }));
   ASSERT_TRUE(eventually([&] { return !stats_of(proxy_member(0)).in_service; }));

@@ -6,7 +6,7 @@
 
 #include <thread>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "net/clock.h"
 #include "processes/no_failover.h"
 #include "support/shell.h"

@@ -32,7 +32,7 @@ class StolenFiles : public Running {
   }
 };
 
-TEST_F(StolenFiles, NothingInAJournalOrABackupReleasesALease) {
+TEST_F(StolenFiles, NothingInAWalOrABackupReleasesALease) {
   start();
   Lease lease = client->acquire("the-printer", {.ttl = 10min}).wait().value();
   ASSERT_TRUE(lease.renew().wait());

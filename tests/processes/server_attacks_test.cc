@@ -18,7 +18,7 @@ TEST_F(Attacks, NoMessageOrOrderPassesUnderAnotherKeyOrTamperedWith) {
       seal::PeerChannel server(keyring, nopaxos::replica_node(1)), tool(keyring, std::nullopt);
       std::vector<Bytes> all;
       for (const auto& message : one_of_each<nopaxos::Message>()) {
-        server.seal(victim, wire::encode(charter_of(config)) + wire::encode(message),
+        server.seal(victim, wire::encode(config_fingerprint_of(config)) + wire::encode(message),
                     all.emplace_back());
       }
       for (const Order& order : one_of_each<Order>()) {
@@ -85,13 +85,13 @@ TEST_F(Attacks, TheServersOwnTrafficCanBeNeitherReflectedNorReplayed) {
 TEST_F(Attacks, AMessageThatIsTooLargeToPassOnStopsNoServer) {
   using namespace nopaxos;
   const seal::Keyring keyring = seal::read_keyring(config.cluster_key);
-  const Bytes charter = wire::encode(charter_of(config));
+  const Bytes config_fingerprint = wire::encode(config_fingerprint_of(config));
   const auto passes = [&](Node from, Node to, const std::function<Message(Bytes)>& padded_with) {
     const Member victim = member_at(to);
     const pid_t pid = cluster->pid(victim);
     seal::PeerChannel forger(keyring, from);
     for (Bytes padding(wire::kMaxMessage - 40, 'p');; padding += 'p') {
-      const Bytes plain = charter + wire::encode(padded_with(padding));
+      const Bytes plain = config_fingerprint + wire::encode(padded_with(padding));
       if (plain.size() > seal::PeerChannel::kMaxPlain) break;
       Bytes sealed;
       for (const ByteView datagram : forger.seal(to, plain, sealed)) {

@@ -91,10 +91,10 @@ TEST_F(Servers, AReplicaWithOtherLimitsCanTakeNoPartInALift) {
   Process::spawn({TIDELOCK_PROGRAM, {"replica", "4", "--config", other_file}, "/dev/null"}, tether);
   const ClusterStatus status = Operator(config).await(
       [](const ClusterStatus& latest) {
-        return latest.replicas[4] && latest.replicas[4]->process.drops.other_charter > 0;
+        return latest.replicas[4] && latest.replicas[4]->process.drops.other_config > 0;
       },
       60s);
-  ASSERT_TRUE(status.replicas[4] && status.replicas[4]->process.drops.other_charter > 0);
+  ASSERT_TRUE(status.replicas[4] && status.replicas[4]->process.drops.other_config > 0);
   EXPECT_EQ(status.replicas[4]->status.end, nopaxos::Slot{});
   EXPECT_THAT(tidelock("status").output, HasSubstr("replica 4 runs with another configuration"));
   for (const int index : {0, 4})

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 
-#include "admin/init.h"
+#include "admin/founding/init.h"
 #include "leases/machine/lease_machine.h"
 #include "net/clock.h"
 #include "net/entropy.h"

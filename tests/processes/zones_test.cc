@@ -1,8 +1,8 @@
 // A real cluster whose servers have zones.
-#include "admin/zones.h"
+#include "admin/status/zones.h"
 #include <future>
 
-#include "admin/members.h"
+#include "admin/members/members.h"
 #include "processes/proxies.h"
 
 namespace tidelock::server {

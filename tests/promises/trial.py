@@ -26,7 +26,9 @@ class Trial:
         self.events, self.verdicts, self.holders, self.step_files, self.dead_keys = [], {}, {}, [], {}
         self.over, self.settled_at, self.clients = threading.Event(), 0, None
         self.add("trial", ttl_ms=max_ttl * 1000)
-        lab.shell(f"mount -t tmpfs trial {lab.FOLDER}")  # So that other work on the real disk is no fault.
+        layout, _, self.real_disks = layout.partition("+")
+        if not self.real_disks:
+            lab.shell(f"mount -t tmpfs trial {lab.FOLDER}")  # So that other work on the real disk is no fault.
         self.servers = (MixedServers if layout in RELEASE_OF_LAYOUT else Servers)(layout, max_ttl, folder)
         self.waited, self.pids = {}, {}
         self.threads = [self.repeat(self.note_starvation, self.over), self.repeat(self.try_dead_keys, self.over)]
@@ -231,6 +233,7 @@ class Trial:
         for check, complaint in self.verdicts.items():
             print(f"BROKEN  [{check}]: {complaint}" if complaint else f"kept    [{check}]", flush=True)
         code = subprocess.call([lab.BINARY.with_name("audit-checker"), self.history])
-        lab.shell(f"umount -l {lab.FOLDER}")
+        if not self.real_disks:
+            lab.shell(f"umount -l {lab.FOLDER}")
         lab.need(code in (0, 1), "the checker could not read the history")
         lab.verdict(code == 0 and not any(self.verdicts.values()), "judged")

@@ -89,10 +89,10 @@ class CarelessOperator {
       if (call_->ended()) ask();
       return false;
     });
-    const Slot history = cluster_.world().invariants.newest_saved().origin;
+    const Slot history = cluster_.world().invariants.newest_committed().origin;
     for (ReplicaHost& replica : cluster_.replicas()) {
       const ReplicaStatus status = replica.status();
-      if (status.standing.origin == history || status.session.resumed.value < history.value)
+      if (status.hard_state.origin == history || status.session.resumed.value < history.value)
         continue;
       replica.wipe();
       replica.start();
@@ -147,15 +147,15 @@ LossAttempt::LossAttempt(Cluster& cluster, leases::Millis wait)
       limits_(cluster.world().plan.limits) {
   limits_.counts_from = loss_.origin.value;
   limits_.grants_from = wait;
-  Slot most_saved;
+  Slot most_committed;
   for (const ReplicaHost& replica : cluster.replicas()) {
     if (!replica.up() || replica.paused()) continue;
     const ReplicaStatus status = replica.status();
     present_[replica.index()] = status.incarnation;
-    if (status.standing.sync_point < most_saved) continue;
-    most_saved = status.standing.sync_point;
+    if (status.hard_state.sync_point < most_committed) continue;
+    most_committed = status.hard_state.sync_point;
     loss_.source = replica.index();
-    loss_.generations = status.standing.generations;
+    loss_.generations = status.hard_state.generations;
   }
   for (const auto& [index, incarnation] : present_) {
     loss_.generations[index] = Generation::draw(cluster.world().random.entropy());
@@ -186,7 +186,7 @@ void LossAttempt::finish() const {
     order_all();
     begin();
     return std::ranges::any_of(cluster_.replicas(), [&](const ReplicaHost& replica) {
-      return leads(replica) && replica.status().standing.origin == origin();
+      return leads(replica) && replica.status().hard_state.origin == origin();
     });
   });
 }

@@ -27,7 +27,7 @@ class LossAttempt {
 
 // A trial: replicas are emptied, down or on stand-in machines, and a careless operator accepts the
 // loss: half way, twice, amid crashes, and while the missing disks return. No token may be issued
-// twice and no lease have two believers, and service must resume once the operator takes care.
+// twice and no lease have two valid holders, and service must resume once the operator takes care.
 void accepted_loss(Cluster& settled);
 
 }  // namespace tidelock::sim

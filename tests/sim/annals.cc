@@ -1,7 +1,7 @@
 #include "sim/annals.h"
 
 #include "base/overloaded.h"
-#include "leases/events.h"
+#include "leases/operations/events.h"
 #include "sim/violation.h"
 
 namespace tidelock::sim {
@@ -31,6 +31,7 @@ void Annals::begin_slot(Duration lease_time, Duration horizon) {
 // A seat has no secret. So a client that adopts its own lease has shown the new one for its old
 // seat too, which a keep-alive from before the hand-off may still name.
 void Annals::on_write(const Write& write, const Result& result) {
+  writer_ = write.client;
   on_operation(write.operation, result);
   const auto* adopted = std::get_if<Adopted>(&result);
   if (adopted == nullptr) return;
@@ -45,10 +46,10 @@ void Annals::on_write(const Write& write, const Result& result) {
 
 void Annals::on_operation(const Operation& operation, const Result& result) {
   note_rivals(operation);
-  judge_turns(operation, result);
+  judge_offers(operation, result);
   on_schedulers_write(operation, result);
   const Overloaded note{
-      [&](const Acquire& ask, const Queued& queued) { waiters_[queued.place] = ask; },
+      [&](const Acquire& ask, const Queued& queued) { waiters_[queued.waiter] = ask; },
       [&](const Acquire& ask, const Granted& got) { admit(got.token, ask); },
       [&](const AcquireAll& ask, const GrantedAll& got) {
         for (std::size_t i = 0; i < got.tokens.size(); ++i) {
@@ -66,7 +67,7 @@ void Annals::on_operation(const Operation& operation, const Result& result) {
         if (got.tokens.front() == Token{}) probes_.hit("candidate passed over");
       },
       [&](const Confirm& ask, const Granted& got) {
-        admit(got.token, waiters_.at(ask.place.token), reserved_.erase(ask.place.token) > 0);
+        admit(got.token, waiters_.at(ask.waiter.token), reserved_.erase(ask.waiter.token) > 0);
       },
       [&](const Renew& ask, const Renewed& got) { renew(ask.lease, got.ttl); },
       [&](const Release& ask, const Released&) {
@@ -112,7 +113,7 @@ void Annals::on_keep_alive(const KeepAlive& request, const KeptAlive& answer) {
     const Token token = group.seats[seat].token;
     sum += token.value;
     if (has_seat(request.leases, seat)) return renew(group.seats[seat], live(token).terms.ttl);
-    require(has_seat(request.places, seat) && waiters_.contains(token),
+    require(has_seat(request.waiters, seat) && waiters_.contains(token),
             "a keep-alive keeps only what it names", request, answer);
     note_rival(waiters_.at(token).name);
     probes_.hit(has_seat(answer.called, seat) ? "turn told by keep-alive" : "place kept alive");
@@ -206,7 +207,7 @@ Annals::Stake& Annals::live(Token token) {
 
 Annals::Stake Annals::end(Token token) {
   Stake stake = live(token);
-  require(stake.believed_until.value_or(now_) <= now_,
+  require(stake.valid_until.value_or(now_) <= now_,
           "an adopted lease neither ends nor passes on before its old deadline", token);
   by_name_[stake.name].erase(token);
   stakes_.erase(token);
@@ -219,7 +220,7 @@ Annals::Stake Annals::hand_on(Token token, bool is_ticket) {
   require(stake.is_ticket == is_ticket && !stake.revoked,
           "only a lease is transferred and only a ticket redeemed, and neither if revoked", token);
   stake.is_ticket = !is_ticket;
-  stake.believed_until.reset();
+  stake.valid_until.reset();
   stake.secret.reset();
   return stake;
 }
@@ -254,7 +255,7 @@ void Annals::on_watch(const Watch& watch, const Result& result) {
   std::optional<Place> place = place_of(watch);
   for (const Change& change : page.changes) {
     require(change.name.starts_with(watch.prefix), "a watch keeps to its prefix", change);
-    // No result shows a member's changes. Its believers and the mirrors are judged instead.
+    // No result shows a member's changes. Its holders and the mirrors are judged instead.
     if (change.name.starts_with(kMemberPrefix) && !outside_gangs_.contains(change.token)) continue;
     if (change.kind == Kind::kRevoked && revoked_if_left_.contains(change.token)) continue;
     if (change.kind == Kind::kExpired) {
@@ -310,9 +311,9 @@ std::size_t Annals::index_of(Change change, std::size_t from) const {
   // No result has a cordon's token.
   if (event_of(change) >= Event::kCordoned) change.token = change.replaces = {};
   return std::find_if(changes_.begin() + static_cast<std::ptrdiff_t>(from), changes_.end(),
-                      [&](const Change& saved) {
-                        return saved.token == change.token &&
-                               wire::encode(saved) == wire::encode(change);
+                      [&](const Change& committed) {
+                        return committed.token == change.token &&
+                               wire::encode(committed) == wire::encode(change);
                       }) -
          changes_.begin();
 }

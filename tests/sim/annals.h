@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "protocol/cluster_config.h"
 #include "sim/probes.h"
 
@@ -15,9 +15,9 @@ namespace tidelock::sim {
 
 inline constexpr std::string_view kMemberPrefix = "g/";  // Of the names that gangs may have.
 
-// What became of every lease and ticket, worked out from the saved writes and their results alone.
-// It holds keep-alives, transfers, adoptions, revocations, cordons, gangs and watches to their
-// rules.
+// What became of every lease and ticket, worked out from the committed writes and their results
+// alone. It holds keep-alives, transfers, adoptions, revocations, cordons, gangs and watches to
+// their rules.
 class Annals {
  public:
   explicit Annals(Probes& probes) : probes_(probes) {}
@@ -45,10 +45,10 @@ class Annals {
     bool is_ticket = false;
     bool revoked = false;
     bool handed_off = false;
-    bool passed_on = false;               // It was overdue, and another has been granted its room.
-    std::optional<Duration> asked_since;  // By a rival, in doubt, since its last renewal.
-    std::optional<Duration> believed_until;  // In an adoption's ticket: by the old holder.
-    std::optional<leases::Secret> secret;    // Once an adoption has kept the token.
+    bool passed_on = false;                // It was overdue, and another has been granted its room.
+    std::optional<Duration> asked_since;   // By a rival, in doubt, since its last renewal.
+    std::optional<Duration> valid_until;   // In an adoption's ticket: by the old holder.
+    std::optional<leases::Secret> secret;  // Once an adoption has kept the token.
   };
   struct Group {
     leases::Beat beat;
@@ -65,6 +65,7 @@ class Annals {
     std::uint64_t sure_from = 0;            // Names that came before this write may have left.
     Duration surely_waits_until{};
     Duration may_wait_until{};
+    leases::ClientId caller;  // Of its latest Begin.
     bool asked_to_wait = false;
     bool granted = false;
     bool is_judged = false;  // It began at cluster version 3 or later.
@@ -108,7 +109,7 @@ class Annals {
   void on_adopted(const leases::Adopt& adopt, const leases::Adopted& adopted);
   void admit(leases::Token token, const leases::Acquire& asked, bool preempts = false);
   // These six are in annals_gangs.cc.
-  void judge_turns(const leases::Operation& operation, const leases::Result& result);
+  void judge_offers(const leases::Operation& operation, const leases::Result& result);
   void on_gang_step(const leases::GangStep& step, const leases::Result& result);
   void on_gang_state(const leases::GangStep& step, GangAttempt& gang, leases::GangStage stage);
   void hinder_gangs_at(const Bytes& name, leases::Token gangs_lease = {});
@@ -129,10 +130,11 @@ class Annals {
   bool is_rewound_ = false;
   nopaxos::ClusterVersion version_ = nopaxos::kVersion1;
   std::uint64_t writes_ = 0;
+  leases::ClientId writer_;                     // Of the latest.
   std::map<leases::Token, GangAttempt> gangs_;  // By their leases' tokens.
   std::map<Bytes, std::map<leases::Token, LoneWait>> lone_waits_;
   std::map<leases::Token, leases::Acquire> waiters_;
-  // Of those, the preemptors. Each is sure to be in line until this time.
+  // Of those, the preemptors. Each is sure to be in the wait queue until this time.
   std::map<leases::Token, Duration> reserved_;
   std::map<Bytes, Bytes> cordons_;
   std::map<std::pair<leases::ClientId, std::uint32_t>, Group> groups_;

@@ -1,7 +1,7 @@
 // The part of Annals that holds gangs to their order (J2), and to saying `busy` only if somebody is
 // in the way (J3, J6). Cluster version 2 breaks both, so it judges only later versions.
 #include "base/overloaded.h"
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
 #include "sim/annals.h"
 #include "sim/violation.h"
 
@@ -10,28 +10,28 @@ namespace tidelock::sim {
 using namespace leases;
 
 // It must see each write before the rest of Annals has changed the stakes.
-void Annals::judge_turns(const Operation& operation, const Result& result) {
+void Annals::judge_offers(const Operation& operation, const Result& result) {
   ++writes_;
-  const auto queue = [&](const Acquire& ask, Token place) {
-    // A turn that begins as the wait ends prolongs the place.
-    lone_waits_[ask.name][place] = {writes_, now_ + ask.wait + kSkippedPlaceLasts};
+  const auto queue = [&](const Acquire& ask, Token waiter) {
+    // An offer that begins as the wait ends prolongs the wait.
+    lone_waits_[ask.name][waiter] = {writes_, now_ + ask.wait + kSkippedWaiterLasts};
   };
-  const auto leave = [&](Token place) {
-    if (waiters_.contains(place)) lone_waits_[waiters_.at(place).name].erase(place);
+  const auto leave = [&](Token waiter) {
+    if (waiters_.contains(waiter)) lone_waits_[waiters_.at(waiter).name].erase(waiter);
   };
   const Overloaded judge{
-      [&](const Acquire& ask, const Queued& got) { queue(ask, got.place); },
+      [&](const Acquire& ask, const Queued& got) { queue(ask, got.waiter); },
       [&](const Acquire& ask, const Granted&) { require_no_gang_waits(ask.name, writes_, false); },
       [&](const Acquire& ask, const leases::Busy&) {
         if (version_ < nopaxos::kVersion3 || !ask.name.starts_with(kMemberPrefix)) return;
         require(may_be_in_use(ask.name), "a name is busy only if somebody holds or awaits it", ask);
       },
       [&](const Confirm& ask, const Granted&) {
-        const Token place = ask.place.token;
-        const Bytes& name = waiters_.at(place).name;
-        if (!reserved_.contains(place))
-          require_no_gang_waits(name, lone_waits_[name][place].write, false);
-        leave(place);
+        const Token waiter = ask.waiter.token;
+        const Bytes& name = waiters_.at(waiter).name;
+        if (!reserved_.contains(waiter))
+          require_no_gang_waits(name, lone_waits_[name][waiter].write, false);
+        leave(waiter);
       },
       [&](const Release& ask, const Released&) {
         leave(ask.handle.token);
@@ -42,11 +42,11 @@ void Annals::judge_turns(const Operation& operation, const Result& result) {
         if (gang != gangs_.end()) gang->second.surely_waits_until = {};
       },
       [&](const Preempt& ask, const Queued& got) {
-        queue(ask.acquire, got.place);
+        queue(ask.acquire, got.waiter);
         hinder_gangs_at(ask.acquire.name);
       },
       [&](const Cordon& ask, const CordonState&) { hinder_gangs_at(ask.name); },
-      [&](const ClearLine& ask, const LineCleared&) {
+      [&](const ClearWaitQueue& ask, const WaitQueueCleared&) {
         for (auto& [lease, gang] : gangs_) {
           if (gang.joined.contains(ask.name)) gang.surely_waits_until = {};
         }
@@ -67,11 +67,20 @@ void Annals::on_gang_step(const GangStep& step, const Result& result) {
       gang.is_judged = version_ >= nopaxos::kVersion3;
     }
     if (gang.surely_waits_until <= now_) gang.sure_from = gang.last_begin = writes_;
-    gang.asked_to_wait |= std::get<GangStep::Begin>(step.step).wait > 0ms;
   }
   const auto found = gangs_.find(lease);
   if (found == gangs_.end() || found->second.digest != step.digest) return;
   GangAttempt& gang = found->second;
+  const auto* begin = std::get_if<GangStep::Begin>(&step.step);
+  if (begin != nullptr && state != nullptr && state->stage <= GangStage::kWaiting) {
+    gang.caller = writer_;
+    gang.asked_to_wait |= begin->wait > 0ms;
+  }
+  // Another client's Cancel does nothing, and is told that it has no gang.
+  if (state != nullptr && state->stage == GangStage::kEnded && gang.is_judged &&
+      std::holds_alternative<GangStep::Cancel>(step.step) && writer_ != gang.caller) {
+    return;
+  }
   if (state != nullptr) return on_gang_state(step, gang, state->stage);
   if (!std::holds_alternative<leases::Busy>(result)) return;
   require(gang.met_somebody || !gang.is_judged, "a gang is busy only if it met somebody", step);

@@ -1,7 +1,7 @@
 // The part of Annals that knows which overdue leases may have yielded. No result shows that moment,
 // so this bounds it: not before the deadline, nor before rivals have been asking for their time.
 #include "base/overloaded.h"
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
 #include "leases/lease_clock.h"
 #include "sim/annals.h"
 
@@ -28,7 +28,7 @@ void Annals::note_rivals(const Operation& operation) {
         for (const Bytes& name : ask.candidates.names) note_rival(name);
       },
       [&](const Confirm& ask) {
-        if (waiters_.contains(ask.place.token)) note_rival(waiters_.at(ask.place.token).name);
+        if (waiters_.contains(ask.waiter.token)) note_rival(waiters_.at(ask.waiter.token).name);
       },
       [&](const GangStep& ask) {
         if (const auto* add = std::get_if<GangStep::Add>(&ask.step)) {

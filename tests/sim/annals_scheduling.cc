@@ -1,6 +1,6 @@
 // The part of Annals for adoption, values, cordons, conditions and preemption.
 #include "base/overloaded.h"
-#include "leases/relay.h"
+#include "leases/operations/relay.h"
 #include "sim/annals.h"
 #include "sim/violation.h"
 
@@ -37,17 +37,17 @@ void Annals::on_schedulers_write(const Operation& operation, const Result& resul
       },
       [&](const Preempt& ask, const Queued& got) {
         revoke({ask.acquire.name, ask.victim});
-        waiters_[got.place] = ask.acquire;
-        reserved_[got.place] = now_ + std::min(ask.acquire.wait, kWaiterSilence);
+        waiters_[got.waiter] = ask.acquire;
+        reserved_[got.waiter] = now_ + std::min(ask.acquire.wait, kWaiterSilence);
       },
       [&](const Preempt& ask, const Granted& got) {
         revoke({ask.acquire.name, ask.victim});
         admit(got.token, ask.acquire);
       },
       [&](const Release& ask, const Released&) { reserved_.erase(ask.handle.token); },
-      [&](const ClearLine& ask, const LineCleared&) {
-        for (auto& [place, until] : reserved_) {
-          if (waiters_.at(place).name == ask.name) until = now_;
+      [&](const ClearWaitQueue& ask, const WaitQueueCleared&) {
+        for (auto& [waiter, until] : reserved_) {
+          if (waiters_.at(waiter).name == ask.name) until = now_;
         }
       },
       [](const auto&, const auto&) {}};
@@ -71,7 +71,7 @@ void Annals::on_conditional(const Conditional& conditional, const Result& result
   if (is_met) return on_operation(widen(conditional.operation), result);
   probes_.hit("condition failed");
   if (const auto* confirm = std::get_if<Confirm>(&conditional.operation)) {
-    reserved_.erase(confirm->place.token);
+    reserved_.erase(confirm->waiter.token);
   }
 }
 
@@ -79,18 +79,18 @@ void Annals::on_pending(const Adopt& adopt, const AdoptionPending& pending) {
   if (pending.ticket != adopt.handle.token) {
     renew(adopt.handle, {});
     Stake ticket = hand_on(adopt.handle.token, /*is_ticket=*/false);
-    ticket.believed_until = ticket.deadline;
+    ticket.valid_until = ticket.deadline;
     begin(pending.ticket, ticket, adopt.handle.token);
   }
   Stake& ticket = live(pending.ticket);
-  ticket.deadline = std::max<Duration>(ticket.believed_until.value(), now_ + ticket.terms.ttl);
+  ticket.deadline = std::max<Duration>(ticket.valid_until.value(), now_ + ticket.terms.ttl);
   ticket.asked_since.reset();
 }
 
 void Annals::on_adopted(const Adopt& adopt, const Adopted& adopted) {
   const Token old = adopt.handle.token;
   if (adopted.token != old) {
-    require(live(old).believed_until.has_value(), "only an adoption's ticket is adopted", old);
+    require(live(old).valid_until.has_value(), "only an adoption's ticket is adopted", old);
     begin(adopted.token, hand_on(old, /*is_ticket=*/true), old);
     return probes_.hit("adopted with a new token");
   }
@@ -106,12 +106,12 @@ void Annals::on_adopted(const Adopt& adopt, const Adopted& adopted) {
 void Annals::admit(Token token, const Acquire& asked, bool preempts) {
   require(!cordons_.contains(asked.name), "a cordoned name gets no new holder", token);
   if (preempts) probes_.hit("granted to a preemptor");
-  for (const auto& [place, until] : reserved_) {
+  for (const auto& [waiter, until] : reserved_) {
     if (preempts || until <= now_) continue;
-    const Acquire& preemptor = waiters_.at(place);
+    const Acquire& preemptor = waiters_.at(waiter);
     require(preemptor.name != asked.name ||
                 std::min(preemptor.terms.limit, asked.terms.limit) > kExclusive,
-            "nobody takes a name that is reserved", token, place);
+            "nobody takes a name that is reserved", token, waiter);
   }
   begin(token, {asked.name, asked.terms});
 }

@@ -128,7 +128,7 @@ TEST_P(Away, OneThatMissedAnAcceptedLossJoinsTheNewHistory) {
   relocate(late);
   relocate(later);
   cluster.eventually("both vote", [&] { return late.status().voting && later.status().voting; });
-  EXPECT_EQ(late.status().standing.origin, attempt.origin());
+  EXPECT_EQ(late.status().hard_state.origin, attempt.origin());
 }
 
 TEST(Sweep, StormsThatMoveDisksKeepEveryPromise) {

@@ -1,4 +1,4 @@
-// Journals that fill up faster than snapshots trim them.
+// WALs that fill up faster than snapshots trim them.
 #include "sim/story.h"
 
 namespace tidelock::sim {
@@ -6,7 +6,7 @@ namespace {
 
 using namespace nopaxos;
 
-Plan with_journals_of(std::size_t bytes) {
+Plan with_wals_of(std::size_t bytes) {
   Plan plan{.settings = {.log_tail_bytes = 0}};
   plan.settings.snapshot_after_bytes = bytes / 4;
   plan.layout.max_segments = 16;
@@ -38,10 +38,10 @@ class Load {
   ClientHost& client_;
 };
 
-bool is_full(const ReplicaHost& replica) { return replica.status().journal.full(); }
+bool is_full(const ReplicaHost& replica) { return replica.status().wal.full(); }
 
 TEST(Backpressure, SlowSnapshotsSlowTheStampsButCostNoLeaseAndNoView) {
-  Cluster cluster(with_journals_of(8 << 20));  // The load would fill it in two seconds.
+  Cluster cluster(with_wals_of(8 << 20));  // The load would fill it in two seconds.
   ClientHost& ada = cluster.add_client();
   const CallPtr lease = cluster.await(ada.acquire("printer", {.ttl = 1s, .auto_renew = true}));
   const View view = cluster.world().invariants.newest_view();
@@ -50,54 +50,54 @@ TEST(Backpressure, SlowSnapshotsSlowTheStampsButCostNoLeaseAndNoView) {
   Load(cluster).run_until(
       "the leader has taken two snapshots",
       [&] {
-        EXPECT_TRUE(ada.believes(*lease));
+        EXPECT_TRUE(ada.is_valid(*lease));
         return cluster.leader().status().events[Event::kSnapshotTaken] == 2;
       },
       60s);
   EXPECT_GT(cluster.count(Event::kStampSlowed), 0);
-  EXPECT_EQ(cluster.count(Event::kJournalFilled), 0);
+  EXPECT_EQ(cluster.count(Event::kWalFilled), 0);
   EXPECT_EQ(cluster.world().invariants.newest_view(), view);
 }
 
 // The followers have room, but no quorum is without the leader.
-TEST(Backpressure, TheLeadersJournalAloneSlowsTheStamps) {
-  Cluster cluster(with_journals_of(8 << 20));
+TEST(Backpressure, TheLeadersWalAloneSlowsTheStamps) {
+  Cluster cluster(with_wals_of(8 << 20));
   const View view = cluster.world().invariants.newest_view();
   ReplicaHost& leader = cluster.leader();
   leader.slow_snapshots(1h);
   Load load(cluster);
-  load.run_until("its journal is half full", [&] { return leader.status().journal.over_half(); });
+  load.run_until("its journal is half full", [&] { return leader.status().wal.over_half(); });
   load.run_for(3s);
 
-  EXPECT_EQ(cluster.count(Event::kJournalFilled), 0);
+  EXPECT_EQ(cluster.count(Event::kWalFilled), 0);
   EXPECT_EQ(cluster.world().invariants.newest_view(), view);
 }
 
 // The dead last said that they had room, and with the leader they would be a majority.
-TEST(Backpressure, TheJournalsOfDeadReplicasMakeNoRoom) {
-  Cluster cluster(with_journals_of(8 << 20));
+TEST(Backpressure, TheWalsOfDeadReplicasMakeNoRoom) {
+  Cluster cluster(with_wals_of(8 << 20));
   const View view = cluster.world().invariants.newest_view();
   cluster.follower(2).crash();
   cluster.follower(3).crash();
   ReplicaHost& needed = cluster.follower(0);
   needed.slow_snapshots(1h);
   Load load(cluster);
-  load.run_until("its journal is half full", [&] { return needed.status().journal.over_half(); });
+  load.run_until("its journal is half full", [&] { return needed.status().wal.over_half(); });
   load.run_for(3s);
 
-  EXPECT_EQ(cluster.count(Event::kJournalFilled), 0);
+  EXPECT_EQ(cluster.count(Event::kWalFilled), 0);
   EXPECT_EQ(cluster.world().invariants.newest_view(), view);
 }
 
-TEST(Backpressure, AFollowerWithAFullJournalSlowsNobodyAndCatchesUpLater) {
-  Cluster cluster(with_journals_of(1 << 20));
+TEST(Backpressure, AFollowerWithAFullWalSlowsNobodyAndCatchesUpLater) {
+  Cluster cluster(with_wals_of(1 << 20));
   const NoFailover no_failover(cluster);
   ReplicaHost& follower = cluster.follower(0);
   follower.slow_snapshots(1h);
   Load load(cluster);
   load.run_until("its journal is full", [&] { return is_full(follower); });
   load.run_for(1s);
-  EXPECT_LT(follower.status().journal.used, (1 << 20) + (1 << 17));
+  EXPECT_LT(follower.status().wal.used, (1 << 20) + (1 << 17));
   EXPECT_EQ(cluster.count(Event::kStampSlowed), 0);
 
   follower.mend_disk();
@@ -105,7 +105,7 @@ TEST(Backpressure, AFollowerWithAFullJournalSlowsNobodyAndCatchesUpLater) {
 }
 
 TEST(Backpressure, ALeaderWhoseSnapshotsAreStuckIsReplaced) {
-  Cluster cluster(with_journals_of(1 << 20));
+  Cluster cluster(with_wals_of(1 << 20));
   ReplicaHost& leader = cluster.leader();
   leader.slow_snapshots(1h);
   Load(cluster).run_until(
@@ -113,8 +113,8 @@ TEST(Backpressure, ALeaderWhoseSnapshotsAreStuckIsReplaced) {
   EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
 }
 
-TEST(Backpressure, JournalsThatAllWaitForTheirSnapshotsCauseNoFailover) {
-  Cluster cluster(with_journals_of(256 << 10));
+TEST(Backpressure, WalsThatAllWaitForTheirSnapshotsCauseNoFailover) {
+  Cluster cluster(with_wals_of(256 << 10));
   const NoFailover no_failover(cluster);
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_snapshots(1h);
   Load load(cluster);
@@ -124,9 +124,9 @@ TEST(Backpressure, JournalsThatAllWaitForTheirSnapshotsCauseNoFailover) {
   cluster.settle();
 }
 
-TEST(Backpressure, FullJournalsOutlastRestartsAndViewChangesAndServeOnceASnapshotEnds) {
+TEST(Backpressure, FullWalsOutlastRestartsAndViewChangesAndServeOnceASnapshotEnds) {
   constexpr std::size_t kBound = 256 << 10;
-  Cluster cluster(with_journals_of(kBound));
+  Cluster cluster(with_wals_of(kBound));
   const CallPtr ada = cluster.await(cluster.add_client().acquire("printer", {.ttl = 1h}));
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_snapshots(1h);
   Load load(cluster);
@@ -138,7 +138,7 @@ TEST(Backpressure, FullJournalsOutlastRestartsAndViewChangesAndServeOnceASnapsho
   }
   load.run_for(10s);
   for (ReplicaHost& replica : cluster.replicas()) {
-    EXPECT_LT(replica.status().journal.used, kBound + kBound / 2);
+    EXPECT_LT(replica.status().wal.used, kBound + kBound / 2);
   }
 
   cluster.calm();
@@ -146,9 +146,9 @@ TEST(Backpressure, FullJournalsOutlastRestartsAndViewChangesAndServeOnceASnapsho
   EXPECT_TRUE(still_held(cluster, ada));
 }
 
-// No snapshot can cover such entries before a view has saved them.
-TEST(Backpressure, JournalsFullOfUnsavedEntriesDoNotBlockTheNextView) {
-  Plan plan = with_journals_of(64 << 10);
+// No snapshot can cover such entries before a view has committed them.
+TEST(Backpressure, WalsFullOfUncommittedEntriesDoNotBlockTheNextView) {
+  Plan plan = with_wals_of(64 << 10);
   plan.settings.flow.window.ordinary = 1 << 20;  // So that an idle frontend has the credit.
   Cluster cluster(plan);
   ClientHost& ada = cluster.add_client();
@@ -177,9 +177,9 @@ TEST(Backpressure, JournalsFullOfUnsavedEntriesDoNotBlockTheNextView) {
   EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
 }
 
-TEST(Backpressure, AFullJournalDoesNotGrowByJoiningViews) {
+TEST(Backpressure, AFullWalDoesNotGrowByJoiningViews) {
   constexpr std::size_t kBound = 1 << 20;
-  Plan plan = with_journals_of(kBound);
+  Plan plan = with_wals_of(kBound);
   plan.settings.log_tail_bytes = 64 << 20;  // So that the follower needs no other's snapshot.
   Cluster cluster(plan);
   const NoFailover no_failover(cluster, {Reason::kHandover});
@@ -190,14 +190,14 @@ TEST(Backpressure, AFullJournalDoesNotGrowByJoiningViews) {
   load.run_for(500ms);
   cluster.leader().hand_over();
   load.run_for(500ms);
-  EXPECT_LT(follower.status().journal.used, kBound + kBound / 4);
+  EXPECT_LT(follower.status().wal.used, kBound + kBound / 4);
 
   follower.mend_disk();
   cluster.settle();
 }
 
 TEST(Backpressure, AFollowerWhoseExecutorLagsTakesASnapshotAllTheSame) {
-  Plan plan = with_journals_of(4 << 20);
+  Plan plan = with_wals_of(4 << 20);
   plan.settings.log_tail_bytes = 64 << 20;  // So that the follower needs no other's snapshot.
   Cluster cluster(plan);
   const NoFailover no_failover(cluster);
@@ -214,7 +214,7 @@ TEST(Backpressure, AFollowerWhoseExecutorLagsTakesASnapshotAllTheSame) {
                     [&] { return follower.status().events[Event::kSnapshotTaken] > 0; });
   follower.crash();
   follower.start();
-  EXPECT_LT(follower.status().trimmed.value, before.standing.sync_point.value * 3 / 4);
+  EXPECT_LT(follower.status().trimmed.value, before.hard_state.sync_point.value * 3 / 4);
   cluster.settle();
 }
 

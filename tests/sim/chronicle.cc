@@ -24,8 +24,8 @@ leases::Result Chronicle::read(const leases::Request& request) {
 
 void Chronicle::catch_up() {
   if (!reference_) reference_.emplace(plan_, /*fingerprints=*/false);
-  while (reference_->end() < logs_.saved().end()) {
-    reference_->execute(logs_.saved(reference_->end().next()).entry);
+  while (reference_->end() < logs_.committed().end()) {
+    reference_->execute(logs_.committed(reference_->end().next()).entry);
     note_slot();
   }
 }
@@ -48,7 +48,7 @@ void Chronicle::note_slot() {
     newest_ = page.through;
     more = page.more;
   }
-  if (config_in(logs_.saved(reference_->end()).entry) != nullptr) touched.emplace();
+  if (config_in(logs_.committed(reference_->end()).entry) != nullptr) touched.emplace();
   for (const Bytes& prefix : touched) note_holders(prefix);
   ends_of_slots_.insert(newest_);
 }
@@ -91,15 +91,15 @@ nopaxos::Slot Chronicle::on_changes(const leases::ReadRange& range, const leases
       shown.push_back(wire::encode(change));
     }
   });
-  std::vector<Bytes> saved;
+  std::vector<Bytes> committed;
   nopaxos::Slot slot;
   for (auto each = changes_.upper_bound(after); each != changes_.upper_bound(through); ++each) {
     if (!each->second.change.name.starts_with(range.prefix)) continue;
-    saved.push_back(wire::encode(each->second.change));
+    committed.push_back(wire::encode(each->second.change));
     slot = each->second.slot;
   }
-  require(shown == saved, "a stream gives each saved change in its range, and no other", after,
-          through, shown, saved);
+  require(shown == committed, "a stream gives each saved change in its range, and no other", after,
+          through, shown, committed);
   return slot;
 }
 
@@ -114,16 +114,17 @@ void Chronicle::on_mirror(ByteView prefix, const client::Mirror& mirror) {
     leases::for_each_record(*block,
                             [&](ByteView record) { shown.push_back(to_the_second(record)); });
   }
-  std::vector<Bytes> saved;
+  std::vector<Bytes> committed;
   for (const auto& [position, versions] : holders_) {
     const auto later = versions.upper_bound(revision);
     if (!position.starts_with(prefix) || later == versions.begin()) continue;
-    if (const Bytes& record = std::prev(later)->second; !record.empty()) saved.push_back(record);
+    if (const Bytes& record = std::prev(later)->second; !record.empty())
+      committed.push_back(record);
   }
-  const auto [ours, truth] = std::ranges::mismatch(shown, saved);
-  require(shown == saved, "a mirror is the saved state at its revision", revision,
+  const auto [ours, truth] = std::ranges::mismatch(shown, committed);
+  require(shown == committed, "a mirror is the saved state at its revision", revision,
           leases::decode_holder(ours == shown.end() ? ByteView() : *ours),
-          leases::decode_holder(truth == saved.end() ? ByteView() : *truth));
+          leases::decode_holder(truth == committed.end() ? ByteView() : *truth));
   probes_.hit("mirror compared");
 }
 

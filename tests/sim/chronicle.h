@@ -11,7 +11,7 @@
 
 namespace tidelock::sim {
 
-// What each revision was, and who held what then, by a replay of the saved log. It judges what
+// What each revision was, and who held what then, by a replay of the committed log. It judges what
 // streams and mirrors show. It learns the changes from plain Watch reads, which the Annals judge.
 class Chronicle {
  public:
@@ -23,7 +23,7 @@ class Chronicle {
   void on_mirror(ByteView prefix, const client::Mirror& mirror);
 
  private:
-  struct Saved {
+  struct Committed {
     leases::Change change;
     nopaxos::Slot slot;
   };
@@ -38,7 +38,7 @@ class Chronicle {
   Probes& probes_;
   std::optional<Reference> reference_;  // Until it is needed, it costs nothing.
   leases::Revision newest_;
-  std::map<leases::Revision, Saved> changes_;
+  std::map<leases::Revision, Committed> changes_;
   // A slot can make more changes than a tiny history keeps. These ranges, by their ends, are
   // unknown.
   std::map<leases::Revision, leases::Revision> unknown_;

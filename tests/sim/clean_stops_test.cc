@@ -68,7 +68,7 @@ TEST_F(CleanStop, ParksNoDiskThatTheOthersCanDoWithout) {
   cluster.run_for(1s);
   stop_and_await(cluster, c);
   c.start();
-  EXPECT_EQ(c.status().standing.trust, Trust::kVerified);
+  EXPECT_EQ(c.status().hard_state.trust, Trust::kVerified);
 }
 
 TEST_F(CleanStop, AllThreeMayRestartAtOnce) {
@@ -96,12 +96,12 @@ TEST_F(CleanStop, TheVouchersAndTheParkedReplicaMayCrashMeanwhile) {
 
 TEST_F(CleanStop, AViewThatFailsAfterRenamingTheDiskIsTriedAgain) {
   const CallPtr ada = grant("printer");
-  const Generation before = c.status().standing.generation;
+  const Generation before = c.status().hard_state.generation;
   stop_and_reboot(c);
   Trap& news = cluster.trap(touching(c) && (carrying<StartView>() || carrying<Sync>()));
   c.start();
   cluster.run_until("the disk is renamed",
-                    [&] { return a.status().standing.generations[c.index()] != before; });
+                    [&] { return a.status().hard_state.generations[c.index()] != before; });
   cluster.run_for(1s);
   news.lift();
   EXPECT_TRUE(still_held(cluster, ada));
@@ -163,11 +163,11 @@ TEST_F(CleanStop, OtherWitnessesAreNoSubstituteForTheVouchers) {
   outage.lift();
   c.start();
   const auto follows_c = [&](const ReplicaHost& replica) {
-    return replica.status().voting && replica.status().standing.last_normal.leader == c.index();
+    return replica.status().voting && replica.status().hard_state.last_normal.leader == c.index();
   };
   cluster.run_until("the other two vote", [&] { return follows_c(d) && follows_c(e); });
   cluster.run_for(1s);
-  EXPECT_EQ(c.status().standing.trust, Trust::kUnproven);
+  EXPECT_EQ(c.status().hard_state.trust, Trust::kUnproven);
 }
 
 TEST_F(CleanStop, NoDiskIsVerifiedBeforeAParkedOneHasSyncedTheView) {
@@ -182,7 +182,7 @@ TEST_F(CleanStop, NoDiskIsVerifiedBeforeAParkedOneHasSyncedTheView) {
   news.lift();
   cluster.run_for(1s);
   for (const ReplicaHost& replica : cluster.replicas()) {
-    EXPECT_EQ(replica.status().standing.trust, Trust::kUnproven);
+    EXPECT_EQ(replica.status().hard_state.trust, Trust::kUnproven);
   }
 }
 
@@ -285,7 +285,7 @@ class StormOfStops {
 };
 
 // TIDELOCK_STORMS asks for more seeds.
-TEST(CleanStops, NoStormOfRebootsRollbacksAndClonesChangesASavedSlot) {
+TEST(CleanStops, NoStormOfRebootsRollbacksAndClonesChangesACommittedSlot) {
   const char* wanted = std::getenv("TIDELOCK_STORMS");
   const std::uint64_t seeds = wanted != nullptr ? std::stoull(wanted) : 10;
   int parked = 0;

@@ -39,7 +39,8 @@ struct ClientHost::Running {
   std::shared_ptr<client::Mirror> mirror;
   Bytes mirrored;
   leases::Revision judged;
-  std::map<leases::Token, std::pair<client::Belief, std::vector<client::Belief>>> gangs;
+  std::map<leases::Token, std::pair<client::LocalValidity, std::vector<client::LocalValidity>>>
+      gangs;
   std::list<client::Timer> timers;
   bool has_stopped_waiting = false;
   Holdings holdings;
@@ -80,7 +81,7 @@ CallPtr ClientHost::acquire_some(std::vector<Bytes> names, std::size_t count, co
   return call;
 }
 
-CallPtr ClientHost::redeem(leases::Handle ticket, const client::Belief& former,
+CallPtr ClientHost::redeem(leases::Handle ticket, const client::LocalValidity& former,
                            leases::Millis ttl) {
   const auto call = open_call();
   call->redeems = true;
@@ -106,10 +107,11 @@ CallPtr ClientHost::acquire_gang(const client::Holding& lease, std::vector<Bytes
   const auto call = open_call();
   client::GangRequest request{lease.handle(), {}, wish.wait, wish.condition};
   require(!plan_gang(std::move(names), request.plan), "a gang's names are valid");
-  client::Belief& belief = running_->gangs[lease.belief().token].first = lease.belief();
+  client::LocalValidity& validity = running_->gangs[lease.validity().token].first =
+      lease.validity();
   // A borrowed lease is believed in by its holder, and by that one's clock.
   const auto is_it = [&](const auto& own) { return own.get() == &lease; };
-  if (std::ranges::none_of(holdings(), is_it)) belief.until = {};
+  if (std::ranges::none_of(holdings(), is_it)) validity.until = {};
   std::make_shared<client::GangCall>(running_->client, gang_port(call))
       ->acquire(std::move(request), now());
   return call;
@@ -128,7 +130,7 @@ client::GangCall::Port ClientHost::gang_port(const std::shared_ptr<Call>& call) 
       members[i].token = list.tokens.at(i);
       require(members[i].token > list.lease, "a gang is granted whole", list.members[i]);
     }
-    on_belief(client::Belief(lease), now());
+    on_validity(client::LocalValidity(lease), now());
     world_.probes.hit("gang granted");
     call->gang = std::move(list);
     ends(call)({.outcome = client::Outcome::kDone, .result = leases::GangState{}});
@@ -343,7 +345,7 @@ client::Claim ClientHost::claim_for(const std::shared_ptr<Call>& call, const Wis
   };
   const auto on_renewal = [this, call](const client::Holding& holding, Instant, Instant) {
     ++traffic_->automatic_renewals;
-    return [call, until = holding.belief().until](const client::Reply& reply) {
+    return [call, until = holding.validity().until](const client::Reply& reply) {
       call->least_margin = std::min(call->least_margin, until - reply.ended);
     };
   };
@@ -404,15 +406,15 @@ void ClientHost::on_answer(nopaxos::CallId call, const leases::Result& result,
   world_.invariants.on_answer(running_->id, call, result, certificate.slot);
 }
 
-void ClientHost::on_belief(const client::Belief& belief, Instant now) {
-  const TrueTime until = belief.until <= now ? world_.now() : clock().reaches(belief.until);
-  world_.trace("believes", address(), belief.name, belief.token, until);
-  world_.invariants.on_belief(belief, until, running_->id);
-  const auto gang = running_->gangs.find(belief.token);
+void ClientHost::on_validity(const client::LocalValidity& validity, Instant now) {
+  const TrueTime until = validity.until <= now ? world_.now() : clock().reaches(validity.until);
+  world_.trace("believes", address(), validity.name, validity.token, until);
+  world_.invariants.on_validity(validity, until, running_->id);
+  const auto gang = running_->gangs.find(validity.token);
   if (gang == running_->gangs.end()) return;
-  gang->second.first = belief;
-  for (const client::Belief& member : gang->second.second) {
-    world_.invariants.on_belief(member, until, running_->id);
+  gang->second.first = validity;
+  for (const client::LocalValidity& member : gang->second.second) {
+    world_.invariants.on_validity(member, until, running_->id);
   }
 }
 

@@ -19,7 +19,8 @@ struct Call {
   std::optional<client::Reply> reply;                         // Once it has ended.
   std::vector<std::weak_ptr<client::Holding>> holdings;       // What it won.
   client::Standing worst_standing = client::Standing::kHeld;  // Of those, at any time.
-  Duration least_margin = Duration::max();  // Left of a belief, when an automatic renewal ended.
+  Duration least_margin =
+      Duration::max();  // Left of a local validity, when an automatic renewal ended.
   std::optional<client::GangList> gang;
   // The caller may set these.
   mutable std::function<void()> on_queued;
@@ -72,7 +73,7 @@ class ClientHost final : public Process, private client::Link, private client::O
   CallPtr acquire(Bytes name, const Wish& wish = {});
   CallPtr acquire_some(std::vector<Bytes> names, std::size_t count, const Wish& wish);
   CallPtr acquire_all(std::vector<Bytes> names, const Wish& wish);
-  CallPtr redeem(leases::Handle ticket, const client::Belief& former, leases::Millis ttl);
+  CallPtr redeem(leases::Handle ticket, const client::LocalValidity& former, leases::Millis ttl);
   CallPtr preempt(Bytes name, std::optional<leases::Token> victim, const Wish& wish);
   CallPtr adopt(leases::Handle saved, const Wish& wish);
   // From its grant on, the invariants take each member to be believed as its lease is.
@@ -106,8 +107,8 @@ class ClientHost final : public Process, private client::Link, private client::O
   void stop_waiting();
 
   [[nodiscard]] Holdings& holdings();  // Erasing one stops its renewals.
-  [[nodiscard]] bool believes(const Call& call) const {
-    return call.granted() && call.holding().believes(now());
+  [[nodiscard]] bool is_valid(const Call& call) const {
+    return call.granted() && call.holding().is_valid(now());
   }
   [[nodiscard]] std::size_t open_calls() const;
   // These three count across restarts. A call is one request, however often it is sent.
@@ -135,7 +136,7 @@ class ClientHost final : public Process, private client::Link, private client::O
   void on_call(nopaxos::CallId call, const leases::Request& request, Instant now) override;
   void on_answer(nopaxos::CallId call, const leases::Result& result,
                  const nopaxos::Certificate& certificate, Instant now) override;
-  void on_belief(const client::Belief& belief, Instant now) override;
+  void on_validity(const client::LocalValidity& validity, Instant now) override;
 
   client::Settings settings_;
   nopaxos::Credential credential_ = kDefaultCredential;

@@ -55,7 +55,7 @@ class Cluster {
   // Until every member is verified, voting and caught up, and a sequencer is at work.
   void settle();
 
-  [[nodiscard]] const Log& saved() const { return world_.invariants.logs().saved(); }
+  [[nodiscard]] const Log& committed() const { return world_.invariants.logs().committed(); }
   [[nodiscard]] Probes probes() const;
   [[nodiscard]] std::uint64_t count(nopaxos::Event event) const;
   // The views that have begun for this reason.

@@ -209,16 +209,12 @@ TEST(UrgentFlood, OfSeveralHostsBesideOrdinaryCallsStaysWithinTheirPrincipalsRat
 }
 
 TEST(UrgentFlood, BesideOrdinaryCallsIsNeverATenthOverTheRate) {
-  const auto misses = [](nopaxos::ClusterVersion version) {
-    for (std::uint64_t seed = 0; seed < 60; ++seed) {
-      const double share = share_of_rate_in_a_mixed_flood(version, seed);
-      EXPECT_NEAR(share, 1.025, 0.125) << seed;  // The issue explains no more than this.
-      if (share > 1.1) return true;
+  for (const nopaxos::ClusterVersion version : {nopaxos::kVersion3, nopaxos::kVersion4}) {
+    for (std::uint64_t seed = 0; seed < 10; ++seed) {
+      // Seeds differ by under 0.015, so this leaves room for those that do not run.
+      EXPECT_NEAR(share_of_rate_in_a_mixed_flood(version, seed), 1, 0.075) << seed;
     }
-    return false;
-  };
-  const bool both_miss = misses(nopaxos::kVersion3) && misses(nopaxos::kVersion4);
-  KNOWN_ISSUE(!both_miss);
+  }
 }
 
 // Each burst is a second's worth, which a frontend passes at once.
@@ -270,7 +266,7 @@ TEST(Bursts, AtEveryProxyAfterAPauseStayWithinTheirPrincipalsRate) {
   }
 }
 
-// A slow save raises each host's urgent cap, and the flood must not be able to feed on that.
+// A slow commit raises each host's urgent cap, and the flood must not be able to feed on that.
 TEST(UrgentFlood, OfOneHostLeavesHoldersSafeWhileDisksAreSlow) {
   Cluster cluster({.proxies = 3});
   const Holders holders(cluster, 30);
@@ -399,8 +395,8 @@ TEST_F(FloodedSocket, DelaysAHandoverOnlyByTheRivalsTimeThoughAThirdIsDropped) {
   EXPECT_EQ(holders.worst_standing(), Standing::kHeld);
 }
 
-// Time is in doubt from 95 ms after each save. Two calls follow the lease's end.
-TEST(SlowDisks, DelayAHandoverOnlyByTheWaitsForSaves) {
+// Time is in doubt from 95 ms after each commit. Two calls follow the lease's end.
+TEST(SlowDisks, DelayAHandoverOnlyByTheWaitsForCommits) {
   Cluster cluster;
   const Holders holders(cluster, 60);
   slow_all_disks(cluster, 150ms);

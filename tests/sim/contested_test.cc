@@ -260,7 +260,7 @@ const std::vector<Trouble>& troubles() {
       {"syncs_of_300_ms", {}, syncs_of(300ms), 4 * 600ms},
       {"syncs_of_1_s", {}, syncs_of(1s), 4 * 2s},
       {"links_of_80_ms", three, slow_links, 4 * 480ms},
-      // Its failovers leave nothing saved for over half of the time.
+      // Its failovers leave nothing committed for over half of the time.
       {"large_stamps_lost", {}, large_stamps_lost, 1500ms},
       {"flapping_150_150", {}, flapping(150ms, 150ms), 6s},
       {"flapping_150_70", {}, flapping(150ms, 70ms), 8s},

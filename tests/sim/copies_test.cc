@@ -30,9 +30,9 @@ bool forms_a_view(Cluster& cluster) {
 }
 
 void run_until_it_installs_a_view(Cluster& cluster, const ReplicaHost& replica) {
-  const View before = replica.status().standing.last_normal;
+  const View before = replica.status().hard_state.last_normal;
   cluster.run_until("it installs a view",
-                    [&] { return replica.status().standing.last_normal > before; });
+                    [&] { return replica.status().hard_state.last_normal > before; });
 }
 
 void expect_that_the_original_does_not_outvote_its_clone(Cluster& cluster, ReplicaHost& cloned) {
@@ -52,7 +52,7 @@ void expect_that_the_original_does_not_outvote_its_clone(Cluster& cluster, Repli
   ignorance.lift();
 
   run_the_twin(cloned);
-  ASSERT_EQ(cloned.status().standing.trust, Trust::kVerified);
+  ASSERT_EQ(cloned.status().hard_state.trust, Trust::kVerified);
   EXPECT_FALSE(forms_a_view(cluster));
 
   cluster.heal();
@@ -60,7 +60,7 @@ void expect_that_the_original_does_not_outvote_its_clone(Cluster& cluster, Repli
   EXPECT_TRUE(still_held(cluster, ada));
 }
 
-TEST(Copies, TheOriginalDoesNotOutvoteWhatItsCloneHelpedToSave) {
+TEST(Copies, TheOriginalDoesNotOutvoteWhatItsCloneHelpedToCommit) {
   Cluster cluster;
   ReplicaHost& cloned = cluster.follower(1);
   run_a_clone(cloned);
@@ -82,7 +82,7 @@ TEST(Copies, TheOriginalStopsVotingWhenItLearnsOfItsClone) {
   cluster.settle();
   run_the_twin(cloned);
   run_until_it_installs_a_view(cluster, cloned);
-  EXPECT_EQ(cloned.status().standing.trust, Trust::kUnproven);
+  EXPECT_EQ(cloned.status().hard_state.trust, Trust::kUnproven);
   cluster.settle();
 }
 
@@ -94,7 +94,7 @@ TEST(Copies, ACloneIsNotVerifiedOneWitnessShort) {
   run_a_clone(cloned);
   run_until_it_installs_a_view(cluster, cloned);
   cluster.run_for(40ms);
-  EXPECT_EQ(cloned.status().standing.trust, Trust::kUnproven);
+  EXPECT_EQ(cloned.status().hard_state.trust, Trust::kUnproven);
 
   news.lift();
   cluster.settle();
@@ -113,7 +113,7 @@ ReplicaHost& reboot_three_and_keep_a_witness_waiting(Cluster& cluster) {
   run_until_it_installs_a_view(cluster, *rebooted[1]);
   cluster.run_for(40ms);
   for (const ReplicaHost* replica : rebooted) {
-    EXPECT_EQ(replica->status().standing.trust, Trust::kUnproven);
+    EXPECT_EQ(replica->status().hard_state.trust, Trust::kUnproven);
   }
   return witness;
 }
@@ -226,7 +226,7 @@ TEST(Copies, AVoterThatItsTwinsLastReportUnverifiesIsVerifiedAgain) {
   };
   Trap& unheard = cluster.trap(from(voter) && to(leader) && Filter{in_its_stead});
   cluster.run_until("it is unproven",
-                    [&] { return voter.status().standing.trust == Trust::kUnproven; });
+                    [&] { return voter.status().hard_state.trust == Trust::kUnproven; });
 
   unheard.lift();
   cluster.run_until("it votes again", [&] { return voter.status().voting; });

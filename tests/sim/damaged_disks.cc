@@ -105,7 +105,7 @@ void damage_and_recover(Cluster& cluster) {
   nopaxos::Slot everywhere{UINT64_MAX};
   for (const ReplicaHost& replica : cluster.replicas()) {
     const nopaxos::ReplicaStatus status = replica.status();
-    everywhere = std::min({everywhere, status.durable, status.standing.sync_point});
+    everywhere = std::min({everywhere, status.durable, status.hard_state.sync_point});
   }
   if (random.chance(0.5)) cut_power_between_writes(cluster);
   for (ReplicaHost& replica : cluster.replicas()) replica.crash();
@@ -169,7 +169,7 @@ void cut_power_between_writes(Cluster& cluster) {
   for (ReplicaHost& replica : cluster.replicas()) replica.cut_power();
 }
 
-// A storm comes first, so that the journals have promises, truncations and fetched snapshots.
+// A storm comes first, so that the WALs have promises, truncations and fetched snapshots.
 void live_with_damaged_disks(Cluster& cluster) {
   World& world = cluster.world();
   Workload workload(cluster);

@@ -50,7 +50,7 @@ class DamagedDisks : public testing::Test {
     const nopaxos::View view = cluster->world().invariants.newest_view();
     cluster->run_for(5s);
     for (const std::size_t index : indexes) {
-      EXPECT_EQ(replica(index).status().standing.trust, Trust::kLost) << index;
+      EXPECT_EQ(replica(index).status().hard_state.trust, Trust::kLost) << index;
     }
     EXPECT_EQ(cluster->world().invariants.newest_view(), view);
   }
@@ -136,8 +136,9 @@ TEST_F(DamagedDisks, AFrameThatRaisedThePromiseIsRepaired) {
   for (const std::size_t index : {0, 1, 2}) {
     damage(replica(index), [&](Image& image) {
       const std::vector frames = frames_of(image);
-      const auto promise = std::ranges::find(
-          frames, view, [](const FrameOnDisk& each) { return each.frame.head.standing.promised; });
+      const auto promise = std::ranges::find(frames, view, [](const FrameOnDisk& each) {
+        return each.frame.head.hard_state.promised;
+      });
       ASSERT_NE(promise, frames.end());
       image[promise->file].replace(promise->offset, promise->frame.size, promise->frame.size, 'x');
     });

@@ -1,5 +1,5 @@
-// What must be on disk before a replica speaks, and what must be saved before it is on disk in a
-// snapshot. Each story fails with one of the patches in tests/mutants.
+// What must be on disk before a replica speaks, and what must be committed before it is on disk in
+// a snapshot. Each story fails with one of the patches in tests/mutants.
 #include "sim/story.h"
 
 namespace tidelock::sim {
@@ -21,11 +21,12 @@ TEST(Durability, NoReplicaVotesForAnEntryBeforeItIsOnDisk) {
 TEST(Durability, NoReplicaSendsAPromiseBeforeItIsOnDisk) {
   Cluster cluster;
   ReplicaHost& follower = cluster.follower(3);
-  const View old_view = follower.status().standing.promised;
+  const View old_view = follower.status().hard_state.promised;
   const Trap& promise = cluster.trap(from(follower) && carrying<DoViewChange>());
   follower.slow_disk(1s);
   cluster.leader().hand_over();
-  cluster.run_until("it promises", [&] { return follower.status().standing.promised > old_view; });
+  cluster.run_until("it promises",
+                    [&] { return follower.status().hard_state.promised > old_view; });
   cluster.run_for(5ms);
   EXPECT_FALSE(promise.sprung());
 }
@@ -50,13 +51,13 @@ struct SpeculativeSnapshot : testing::Test {
   std::optional<SingleAttempt> ada;
 };
 
-TEST_F(SpeculativeSnapshot, IsNotPublishedBeforeItsSlotsAreSaved) {
+TEST_F(SpeculativeSnapshot, IsNotPublishedBeforeItsSlotsAreCommitted) {
   cluster.run_for(20ms);
-  ASSERT_GT(leader.status().executed, leader.status().standing.sync_point);
+  ASSERT_GT(leader.status().executed, leader.status().hard_state.sync_point);
   EXPECT_EQ(leader.status().events[Event::kSnapshotTaken], snapshots);
 }
 
-TEST_F(SpeculativeSnapshot, IsDroppedWhenAnotherEntryIsSavedInItsSlot) {
+TEST_F(SpeculativeSnapshot, IsDroppedWhenAnotherEntryIsCommittedInItsSlot) {
   run_until_deposed(cluster, leader);
   const CallPtr bob = cluster.await(cluster.add_client().acquire("printer"));
   isolation->lift();

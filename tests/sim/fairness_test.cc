@@ -1,6 +1,6 @@
 // What one host or principal that sends too much can do to the others.
 #include "sim/flooder.h"
-#include "sim/story.h"
+#include "sim/holders.h"
 
 namespace tidelock::sim {
 namespace {
@@ -29,7 +29,7 @@ TEST_F(Flooded, AnotherHostWithTheSameKeyIsAnsweredPromptlyAndKeepsItsLease) {
   for (int i = 0; i < 200; ++i, cluster.run_for(20ms)) ASSERT_LT(time_to_answer(ada), 10ms);
 
   EXPECT_GT(frontend.stats().refused_overloaded, 0);
-  EXPECT_TRUE(ada.believes(*held));
+  EXPECT_TRUE(ada.is_valid(*held));
   EXPECT_EQ(held->worst_standing, client::Standing::kHeld);
 }
 
@@ -41,7 +41,7 @@ TEST_F(Flooded, AnotherConnectionOnTheFloodingHostKeepsItsLease) {
   for (int i = 0; i < 50; ++i, cluster.run_for(100ms)) ASSERT_LT(time_to_answer(ada), 300ms);
 
   EXPECT_GT(frontend.stats().refused_overloaded, 0);
-  EXPECT_TRUE(ada.believes(*held));
+  EXPECT_TRUE(ada.is_valid(*held));
   EXPECT_EQ(held->worst_standing, client::Standing::kHeld);
 }
 
@@ -104,6 +104,38 @@ TEST(Fairness, AClientWhoseReadsAreBeyondItsRateKeepsItsLease) {
 
     EXPECT_EQ(held->worst_standing, client::Standing::kHeld) << quota.rate;
   }
+}
+
+// At a rate of 20, a backlog takes minutes. The adopter has two adoptions, so no poll is urgent.
+bool adopter_keeps_rival_out(int own_backlog, int other_clients) {
+  Cluster cluster;
+  const Credential key = add_principal(cluster, {.rate = 20});
+  const auto add_runner = [&] {
+    ClientHost& runner = cluster.add_client({.retry_for = 1h});
+    runner.use_key(key);
+    cluster.await(runner.write(leases::Release{}));
+    return &runner;
+  };
+  std::vector<ClientHost*> crowd(other_clients);
+  std::ranges::generate(crowd, add_runner);
+  ClientHost& ada = *add_runner();
+  ClientHost& bob = *add_runner();
+  ada.adopt(cluster.await(bob.acquire("long", {.ttl = 1min}))->holding().handle(), {});
+  const leases::Handle lease = cluster.await(bob.acquire("short", {.ttl = 3s}))->holding().handle();
+  const CallPtr adoption = ada.adopt(lease, {});
+  const CallPtr rival = cluster.add_client().acquire("short", {.wait = 1min});
+  cluster.run_for(500ms);
+  for (int i = 0; i < own_backlog; ++i) ada.write(leases::Acquire{std::to_string(i), {1}, {1min}});
+  for (ClientHost* runner : crowd) {
+    for (int i = 0; i < 100; ++i) runner->read(leases::Get{"other"});
+  }
+  cluster.run_until("one has the name", [&] { return adoption->ended() || rival->granted(); });
+  return adoption->granted() && !rival->granted();
+}
+
+TEST(Fairness, OverATinyRateOneOfTwoAdoptersKeepsItsTicket) {
+  EXPECT_TRUE(adopter_keeps_rival_out(/*own_backlog=*/3000, /*other_clients=*/0));
+  EXPECT_TRUE(adopter_keeps_rival_out(/*own_backlog=*/0, /*other_clients=*/50));
 }
 
 }  // namespace

@@ -111,7 +111,7 @@ TEST(Frontends, ClientsStayAndSendFewCopiesDuringAFailover) {
   }
 }
 
-TEST(Frontends, AWaiterHearsOfItsTurnThroughAnyFrontend) {
+TEST(Frontends, AWaiterHearsOfItsOfferThroughAnyFrontend) {
   Cluster cluster({.sequencers = 3, .proxies = 2});
   ClientHost& ada = cluster.add_client();
   for (const Server* frontend : cluster.servers()) {
@@ -221,7 +221,7 @@ TEST(Frontends, ASearchEndsAtTheFirstLiveFrontendThoughTheReplicasAreDown) {
   EXPECT_EQ(std::ranges::count_if(cluster.proxies(), has_the_call), 1);
 }
 
-// The group goes on saving ticks, so only the proxies' silence shows that holders cannot renew.
+// The group goes on committing ticks, so only the proxies' silence shows that holders cannot renew.
 TEST(Frontends, NoLeaseExpiresWhileAllProxiesArePausedForThreeTtls) {
   Cluster cluster({.proxies = 2});
   const NoFailover no_failover(cluster);
@@ -300,7 +300,8 @@ TEST(Frontends, ANewSequencerSendsNoClientBackToTheDeadOne) {
   EXPECT_EQ(holders.at(dead), 0);
 }
 
-// An outage must not teach a client to retry slowly. Loss alone can lapse so short a belief.
+// An outage must not teach a client to retry slowly. Loss alone can lapse so short a local
+// validity.
 TEST(Frontends, ShortLeasesSurviveHeavyLossAfterAnOutage) {
   Cluster cluster;
   const Holders holders(cluster, 50, 1s);

@@ -13,7 +13,7 @@ class GangCalls : public testing::Test {
   }
 
   // A call with a short wait is followed by `retrier`'s with a long one, and then by a rival.
-  bool retry_keeps_its_turn(ClientHost& retrier) {
+  bool retry_keeps_its_offer(ClientHost& retrier) {
     ClientHost& bob = cluster.add_client();
     const std::vector<Bytes> names = members(3);
     const CallPtr obstacle = cluster.await(bob.acquire(names[0], {.ttl = 1min}));
@@ -65,12 +65,44 @@ TEST_F(GangCalls, OneThatMayWaitOutlastsItsTimeoutsAfterAnyRequest) {
   }
 }
 
-TEST_F(GangCalls, TheEndOfOnesWaitLeavesTheSameClientsRetryInLine) {
-  EXPECT_TRUE(retry_keeps_its_turn(ada));
+TEST_F(GangCalls, OneWhoseClientWasEvictedLeavesItsQueuesAtTheEndOfItsWait) {
+  ClientHost& bob = cluster.add_client();
+  cluster.await(bob.acquire("g/0", {.ttl = 1min}));
+  const CallPtr call = ada.acquire_gang(lease->holding(), members(2), {.wait = 1s});
+  cluster.run_for(210ms);
+  // The client hears of its eviction from another write than the gang's.
+  ada.read(leases::Goodbye{lease->reply->client});
+  cluster.await(ada.write(leases::Acquire{"other", {1}, {1s}}));
+  cluster.await(ada.write(leases::Acquire{"other", {1}, {1s}}));
+  ASSERT_NE(cluster.await(ada.acquire("more"))->reply->client, lease->reply->client);
+  EXPECT_TRUE(cluster.await(call)->as<leases::Busy>());
+  EXPECT_TRUE(cluster.await(bob.acquire("g/1"))->granted());
 }
 
-TEST_F(GangCalls, TheEndOfOnesWaitLeavesAnotherClientsRetryInLine) {
-  EXPECT_TRUE(retry_keeps_its_turn(cluster.add_client()));
+// Its answer says "ended", which the invariants must not take for the end of the gang.
+TEST_F(GangCalls, AnotherClientsCancelLeavesAGangInTheWay) {
+  using leases::GangStep;
+  leases::GangPlan plan;
+  ASSERT_FALSE(leases::plan_gang(members(2), plan));
+  const auto step = [&](ClientHost& client, decltype(GangStep::step) next) {
+    return cluster.await(client.write(GangStep{lease->holding().handle(), plan.digest, next}));
+  };
+  ClientHost& bob = cluster.add_client();
+  step(ada, GangStep::Begin{plan.size, 1min});
+  step(ada, plan.parts.front());
+  EXPECT_EQ(step(bob, GangStep::Cancel{})->as<leases::GangState>()->stage,
+            leases::GangStage::kEnded);
+  const CallPtr other = cluster.await(bob.acquire("other"));
+  EXPECT_TRUE(
+      cluster.await(bob.acquire_gang(other->holding(), members(2), {}))->as<leases::Busy>());
+}
+
+TEST_F(GangCalls, TheEndOfOnesWaitLeavesTheSameClientsRetryInTheQueue) {
+  EXPECT_TRUE(retry_keeps_its_offer(ada));
+}
+
+TEST_F(GangCalls, TheEndOfOnesWaitLeavesAnotherClientsRetryInTheQueue) {
+  EXPECT_TRUE(retry_keeps_its_offer(cluster.add_client()));
 }
 
 TEST_F(GangCalls, APatientOneWaitsThoughItTookOverFromAnImpatientOne) {

@@ -18,7 +18,7 @@ std::vector<Bytes> largest_gang(std::string_view group) {
   return names;
 }
 
-TEST(GangsInLine, ALaterWaiterPassesNoneThoughAnotherIsBeingEnded) {
+TEST(QueuedGangs, ALaterWaiterPassesNoneThoughAnotherIsBeingEnded) {
   Cluster cluster;
   ClientHost& ada = cluster.add_client();
   ClientHost& bob = cluster.add_client();
@@ -37,7 +37,7 @@ TEST(GangsInLine, ALaterWaiterPassesNoneThoughAnotherIsBeingEnded) {
   EXPECT_FALSE(lone->ended());
 }
 
-TEST(GangsInLine, ANameIsNotBusyOnceItsGangsHaveEnded) {
+TEST(QueuedGangs, ANameIsNotBusyOnceItsGangsHaveEnded) {
   Cluster cluster;
   ClientHost& ada = cluster.add_client();
   ClientHost& bob = cluster.add_client();
@@ -54,7 +54,7 @@ TEST(GangsInLine, ANameIsNotBusyOnceItsGangsHaveEnded) {
   EXPECT_TRUE(cluster.await(bob.acquire(names.back(), {}))->as<leases::Granted>());
 }
 
-TEST(GangsInLine, TwoThatEachComeFirstToSomeNamesDoNotDeadlock) {
+TEST(QueuedGangs, TwoThatEachComeFirstToSomeNamesDoNotDeadlock) {
   using leases::GangStep;
   Cluster cluster;
   ClientHost& ada = cluster.add_client();
@@ -80,7 +80,7 @@ TEST(GangsInLine, TwoThatEachComeFirstToSomeNamesDoNotDeadlock) {
   EXPECT_EQ(send(early, GangStep::Confirm{}), leases::GangStage::kHeld);
 }
 
-TEST(GangsInLine, ThoseThatAskAtOnceAreNeverAllStuckOrAllBusy) {
+TEST(QueuedGangs, ThoseThatAskAtOnceAreNeverAllStuckOrAllBusy) {
   for (const leases::Millis wait : {0ms, 20'000ms}) {
     Cluster cluster;
     cluster.world().network.set_weather({.loss = 0.05});
@@ -146,7 +146,7 @@ TEST(GangsInFaults, OneThatPassesOnBeforeItsCallHasEndedIsNotReportedAsNeverGran
   EXPECT_EQ(stage(), leases::GangStage::kHeld);
 }
 
-TEST(GangsInFaults, AWaitThatEndsLeavesEveryLine) {
+TEST(GangsInFaults, AWaitThatEndsLeavesEveryQueue) {
   Cluster cluster;
   ClientHost& ada = cluster.add_client();
   ClientHost& bob = cluster.add_client();

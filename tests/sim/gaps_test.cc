@@ -7,7 +7,7 @@ namespace {
 using namespace nopaxos;
 
 // Counterexample 1.
-TEST(Gaps, NothingIsSavedAfterANoOpThatTheFollowersLack) {
+TEST(Gaps, NothingIsCommittedAfterANoOpThatTheFollowersLack) {
   Cluster cluster;
   ReplicaHost& leader = cluster.leader();
   cluster.trap(to(leader) && stamp_of("Ada"));  // Ada is first, but the leader never hears her,
@@ -25,7 +25,7 @@ TEST(Gaps, NothingIsSavedAfterANoOpThatTheFollowersLack) {
   EXPECT_TRUE(cluster.await(bob)->as<leases::Busy>());
 }
 
-// Any follower's vote can stand in for another's, but nothing is saved without the leader's.
+// Any follower's vote can stand in for another's, but nothing is committed without the leader's.
 TEST(Gaps, TheLeaderRepeatsItsVoteWithoutBeingAsked) {
   Cluster cluster(logging_reads());
   ClientHost& ada = cluster.add_client();
@@ -92,7 +92,7 @@ TEST(Gaps, ALeaderThatForgetsItsNoOpCannotResumeItsView) {
   Cluster cluster;
   ReplicaHost& leader = cluster.leader();
   ReplicaHost& confidant = cluster.follower(3);
-  const View forgotten = leader.status().standing.promised;
+  const View forgotten = leader.status().hard_state.promised;
   Trap& lost_stamp = cluster.trap(to(leader) && stamp_of("Ada"));
   cluster.trap(carrying<GapCommit>() && !to(confidant));
   const SingleAttempt ada(cluster, cluster.add_client(), "Ada");
@@ -110,20 +110,20 @@ TEST(Gaps, ALeaderThatForgetsItsNoOpCannotResumeItsView) {
   cluster.run_until("Ada's call ends", [&] {
     if (leader.up()) {
       const nopaxos::ReplicaStatus status = leader.status();
-      resumed |= status.phase == Phase::kLeading && status.standing.promised == forgotten;
+      resumed |= status.phase == Phase::kLeading && status.hard_state.promised == forgotten;
     }
     return ada.call->ended();
   });
   EXPECT_FALSE(resumed);
   ASSERT_TRUE(ada.call->granted());
-  EXPECT_GT(cluster.leader().status().standing.last_normal, forgotten);
+  EXPECT_GT(cluster.leader().status().hard_state.last_normal, forgotten);
 
   cluster.leader().crash();  // The old no-op takes part in the next view change, and loses.
   secrecy.lift();
   EXPECT_TRUE(still_held(cluster, ada.call));
 }
 
-TEST(Gaps, AShortLogWithASavedNoOpBeatsALongOneWithout) {
+TEST(Gaps, AShortLogWithACommittedNoOpBeatsALongOneWithout) {
   Cluster cluster;
   ReplicaHost& leader = cluster.leader();
   ReplicaHost& witness = cluster.follower(3);
@@ -190,7 +190,7 @@ TEST(Gaps, AFollowerThatMissedANoOpExecutesNothingFromThereOn) {
   const CallPtr bob = cluster.await(cluster.add_client().acquire("printer"));
   cluster.run_for(100ms);
 
-  const Slot skipped = cluster.saved().prefix.last_noop;
+  const Slot skipped = cluster.committed().prefix.last_noop;
   EXPECT_GT(follower.status().end, skipped);  // It sees no gap.
   EXPECT_LT(follower.status().executed, skipped);
   EXPECT_GT(cluster.count(Event::kSyncMismatch), 0);

@@ -66,7 +66,7 @@ TEST(KeepAlives, FitTheShareOfARateThatUrgentFloodsFromManyAddressesLeave) {
 }
 
 // The seat was filled with the old secret, but its identity has shown the new one.
-TEST(KeepAlives, ALateOneRevivesNoBeliefOfAClientThatAdoptedItsOwnLease) {
+TEST(KeepAlives, ALateOneRevivesNoValidityOfAClientThatAdoptedItsOwnLease) {
   Cluster cluster;
   ClientHost& ada = cluster.add_client();
   const CallPtr old = cluster.await(ada.acquire("printer", {.ttl = 3s, .auto_renew = true}));
@@ -78,7 +78,7 @@ TEST(KeepAlives, ALateOneRevivesNoBeliefOfAClientThatAdoptedItsOwnLease) {
   keep_alive.lift();  // Its next copy shares their datagram, and is executed after them.
   ASSERT_TRUE(cluster.await(adoption)->granted());
   EXPECT_EQ(adoption->holding().handle().token, old->holding().handle().token);
-  EXPECT_FALSE(ada.believes(*old));
+  EXPECT_FALSE(ada.is_valid(*old));
 
   cluster.run_for(3100ms);
   EXPECT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
@@ -131,7 +131,7 @@ TEST(KeepAlives, KeepAHundredThousandLeasesOfOneClientThroughOutagesOfASecond) {
   cluster.heal();
   cluster.run_for(3s);
   EXPECT_TRUE(std::ranges::all_of(calls, [&](const CallPtr& call) {
-    return holder.believes(*call) && call->worst_standing == Standing::kHeld;
+    return holder.is_valid(*call) && call->worst_standing == Standing::kHeld;
   }));
 }
 

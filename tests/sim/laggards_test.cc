@@ -14,7 +14,7 @@ Duration time_to_catch_up(Cluster& cluster, ReplicaHost& laggard) {
   const TrueTime began = cluster.world().now();
   laggard.start();
   cluster.eventually("the laggard catches up", [&] {
-    return laggard.status().voting && lead(cluster.saved().end(), laggard.status().end) < 10;
+    return laggard.status().voting && lead(cluster.committed().end(), laggard.status().end) < 10;
   });
   return cluster.world().now() - began;
 }
@@ -47,7 +47,7 @@ TEST(Laggard, DoesNotSlowDownWhenItsFirstChoiceOfPeerIsDead) {
 
   laggard.start();
   cluster.run_for(1s);
-  EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 10);
+  EXPECT_LT(lead(cluster.committed().end(), laggard.status().end), 10);
 }
 
 TEST(Laggard, DoesNotReplayALogThatASnapshotWillReplace) {
@@ -66,10 +66,10 @@ TEST(Laggard, DoesNotReplayALogThatASnapshotWillReplace) {
   laggard.block_executor(false);
   cluster.run_until("it has half", [&] { return laggard.status().fetched_percent > 50; });
   ASSERT_EQ(laggard.status().events[Event::kSnapshotFetched], 0);
-  EXPECT_LT(laggard.status().executed, laggard.status().standing.sync_point);
+  EXPECT_LT(laggard.status().executed, laggard.status().hard_state.sync_point);
 
-  const Slot saved = cluster.saved().end();
-  cluster.eventually("it executes again", [&] { return laggard.status().executed > saved; });
+  const Slot committed = cluster.committed().end();
+  cluster.eventually("it executes again", [&] { return laggard.status().executed > committed; });
 }
 
 TEST(Laggard, DoesNotSlowDownWhenTheSequencerNeverAnswers) {
@@ -79,7 +79,7 @@ TEST(Laggard, DoesNotSlowDownWhenTheSequencerNeverAnswers) {
   cluster.run_for(2s);
 
   // It learns of each stamp within a heartbeat, which is ten ticks.
-  EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 20);
+  EXPECT_LT(lead(cluster.committed().end(), laggard.status().end), 20);
 }
 
 TEST(Laggard, GainsOnALoadThatIsFasterThanItsPace) {
@@ -92,7 +92,7 @@ TEST(Laggard, GainsOnALoadThatIsFasterThanItsPace) {
 
   laggard.start();
   cluster.run_for(1s);
-  EXPECT_LT(lead(cluster.saved().end(), laggard.status().end), 10);
+  EXPECT_LT(lead(cluster.committed().end(), laggard.status().end), 10);
 }
 
 TEST(Laggard, WritesItsBacklogInBoundedStepsWhileTheOthersServe) {
@@ -107,7 +107,7 @@ TEST(Laggard, WritesItsBacklogInBoundedStepsWhileTheOthersServe) {
   cluster.eventually("the laggard catches up", [&] {
     const ReplicaStatus status = laggard.status();
     most_unsynced = std::max(most_unsynced, lead(status.end, status.durable));
-    return lead(cluster.saved().end(), status.end) < 10;
+    return lead(cluster.committed().end(), status.end) < 10;
   });
   EXPECT_LT(most_unsynced, 6000);  // One write under way, and the next.
 }
@@ -189,7 +189,7 @@ TEST(Laggard, DoesNotBlameTheDonorForItsOwnSlowPace) {
   EXPECT_EQ(laggard.status().events[Event::kDonorChanged], 0);
 }
 
-TEST(Laggard, KeepsItsDonorThoughItsOwnPausesOutlastItsPatience) {
+TEST(Laggard, KeepsItsDonorThoughItsOwnPausesOutlastItsTimeout) {
   Cluster cluster({.settings = {.idle_after = 1h,
                                 .snapshot_after_bytes = 4096 << 10,
                                 .log_tail_bytes = 0,

@@ -112,7 +112,7 @@ TEST(LargeState, ALaggardGetsEntriesThatAreOnlyOnItsPeersDisks) {
   ReplicaHost& laggard = cluster.follower(3);
   laggard.crash();
   hold_many_leases(cluster);
-  const nopaxos::Slot missed = cluster.saved().end();
+  const nopaxos::Slot missed = cluster.committed().end();
   cluster.sequencer().crash();  // It has the stamps too.
   cluster.run_for(1s);
   ASSERT_EQ(cluster.leader().logged(missed), nullptr);
@@ -130,7 +130,7 @@ TEST(LargeState, AStuckStateMachineKeepsNoLogInMemoryAndLaterReadsItBack) {
   ReplicaHost& follower = cluster.follower(3);
   follower.block_executor(true);
   hold_many_leases(cluster);
-  const nopaxos::Slot last = cluster.saved().end();
+  const nopaxos::Slot last = cluster.committed().end();
   cluster.run_for(100ms);
   EXPECT_EQ(follower.logged(last), nullptr);
   EXPECT_GT(follower.status().durable, last);
@@ -140,10 +140,10 @@ TEST(LargeState, AStuckStateMachineKeepsNoLogInMemoryAndLaterReadsItBack) {
   EXPECT_GT(follower.status().executed, last);
 }
 
-TEST(LargeState, ARestartLeavesTheSavedLogOnDiskAndReplaysItFromThere) {
+TEST(LargeState, ARestartLeavesTheCommittedLogOnDiskAndReplaysItFromThere) {
   Cluster cluster(with_no_log_in_memory());
   hold_many_leases(cluster);
-  const nopaxos::Slot early = cluster.saved().end();
+  const nopaxos::Slot early = cluster.committed().end();
   ReplicaHost& follower = cluster.follower(3);
   for (int run = 0; run < 2; ++run) {
     cluster.run_for(100ms);
@@ -159,13 +159,13 @@ TEST(LargeState, ARestartLeavesTheSavedLogOnDiskAndReplaysItFromThere) {
   }
 }
 
-TEST(LargeState, ADeposedLeaderRebuildsItsStateFromItsJournal) {
+TEST(LargeState, ADeposedLeaderRebuildsItsStateFromItsWal) {
   Cluster cluster(with_no_log_in_memory());
   ReplicaHost& leader = cluster.leader();
   hold_many_leases(cluster);
   ClientHost& client = cluster.add_client();
   cluster.await(client.acquire("scanner"));
-  const nopaxos::Slot early = cluster.saved().end();
+  const nopaxos::Slot early = cluster.committed().end();
   cluster.run_for(100ms);
   ASSERT_EQ(leader.logged(early), nullptr);
   cluster.trap(stamp_of("Ada") && !to(leader));

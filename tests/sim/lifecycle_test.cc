@@ -107,27 +107,27 @@ TEST(Backup, ThatIsAskedForDuringAViewChangeCostsTheLeaderNoState) {
     ASSERT_FALSE(status.rebuilding);
     ASSERT_GE(status.executed, std::exchange(executed, status.executed));
     if (status.phase != nopaxos::ReplicaStatus::Phase::kChangingView) continue;
-    if (!leader.back_up() && executed > status.standing.sync_point) ++asked_while_speculating;
+    if (!leader.back_up() && executed > status.hard_state.sync_point) ++asked_while_speculating;
     ASSERT_FALSE(leader.status().rebuilding);
   }
   EXPECT_GT(asked_while_speculating, 0);
   EXPECT_EQ(&cluster.leader(), &leader);
 }
 
-TEST(Backup, OfALoneLeaderHoldsOnlyWhatIsSavedAndLeavesItFitToServe) {
+TEST(Backup, OfALoneLeaderHoldsOnlyWhatIsCommittedAndLeavesItFitToServe) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
     Cluster cluster({.seed = seed});
     ReplicaHost& leader = cluster.leader();
     ClientHost& client = cluster.add_client({.retry_for = 1h});
-    const CallPtr saved = cluster.await(client.acquire("printer", {.ttl = 1h}));
+    const CallPtr committed = cluster.await(client.acquire("printer", {.ttl = 1h}));
     cluster.run_for(100ms);
     for (ReplicaHost& replica : cluster.replicas()) {
       if (&replica != &leader) replica.crash();
     }
-    const CallPtr unsaved = client.acquire("scanner", {.ttl = 1h});
+    const CallPtr uncommitted = client.acquire("scanner", {.ttl = 1h});
     cluster.run_for(5ms);
-    ASSERT_GT(leader.status().executed, leader.status().standing.sync_point);
+    ASSERT_GT(leader.status().executed, leader.status().hard_state.sync_point);
 
     std::optional<Bytes> backup;
     cluster.eventually("a backup", [&] { return (backup = leader.back_up()).has_value(); });
@@ -135,8 +135,8 @@ TEST(Backup, OfALoneLeaderHoldsOnlyWhatIsSavedAndLeavesItFitToServe) {
     EXPECT_EQ(backup->find("scanner"), Bytes::npos);
 
     for (const int index : {1, 2}) cluster.replicas()[(leader.index() + index) % 5].start();
-    EXPECT_TRUE(still_held(cluster, cluster.await(unsaved)));
-    EXPECT_TRUE(still_held(cluster, saved));
+    EXPECT_TRUE(still_held(cluster, cluster.await(uncommitted)));
+    EXPECT_TRUE(still_held(cluster, committed));
   }
 }
 

@@ -75,7 +75,7 @@ void expect_no_part_in_the_old_view(nopaxos::ClusterVersion version) {
   }
   EXPECT_FALSE(votes.sprung());
   EXPECT_EQ(host.status().end, before.end);
-  EXPECT_EQ(host.status().standing, before.standing);
+  EXPECT_EQ(host.status().hard_state, before.hard_state);
   EXPECT_EQ(host.replica().config().version, version);
   EXPECT_EQ(host.status().phase, Phase::kLeaderless);
 }
@@ -91,10 +91,10 @@ TEST(LiftFromVersion1, ACandidateThatSendsNoEchoGetsNoPromise) {
   host.start();
   const nopaxos::StartViewChange question{{{9}, 1, {1}}, {1}};
   host.hear(nopaxos::replica_node(1), question);
-  EXPECT_EQ(host.status().standing.promised, stopped.old.view);
+  EXPECT_EQ(host.status().hard_state.promised, stopped.old.view);
   host.hear(nopaxos::replica_node(1), nopaxos::Echo{});
   host.hear(nopaxos::replica_node(1), question);
-  EXPECT_EQ(host.status().standing.promised, question.view);
+  EXPECT_EQ(host.status().hard_state.promised, question.view);
 }
 
 // From the first candidacy on, until every replica has finished.
@@ -161,7 +161,7 @@ TEST_P(Lift, AnEmptyReplicaCatchesUpThoughEverySnapshotIsOld) {
     cluster.replicas()[0].wipe();
     for (ReplicaHost& host : cluster.replicas()) host.start();
     for (ReplicaHost& host : cluster.replicas()) {
-      if (host.status().standing.sync_point == nopaxos::Slot{}) continue;
+      if (host.status().hard_state.sync_point == nopaxos::Slot{}) continue;
       std::optional<Bytes> snapshot;
       cluster.eventually("it has a snapshot", [&] { return !!(snapshot = host.back_up()); });
       ASSERT_EQ(nopaxos::snapshot_version(*snapshot), GetParam());

@@ -18,10 +18,10 @@ struct Log {
   [[nodiscard]] nopaxos::Slot end() const { return prefix.mark.slot; }
 };
 
-// Every log that any replica has ever written. Its trunk is the saved log.
+// Every log that any replica has ever written. Its trunk is the committed log.
 class LogTree {
  public:
-  LogTree() { saved_.push_back(&logs_[nopaxos::Digest{}]); }
+  LogTree() { committed_.push_back(&logs_[nopaxos::Digest{}]); }
 
   const Log& extend(const Log& log, const nopaxos::Entry& entry) {
     const nopaxos::Prefix prefix = log.prefix.extended_by(entry);
@@ -37,29 +37,31 @@ class LogTree {
   // As much of `log` as lies at or before `slot`.
   [[nodiscard]] const Log& cut(const Log& log, nopaxos::Slot slot) const {
     const Log* part = &log;
-    while (part->end() > slot) part = is_saved(*part) ? &saved(slot) : part->parent;
+    while (part->end() > slot) part = is_committed(*part) ? &committed(slot) : part->parent;
     return *part;
   }
   [[nodiscard]] bool contains(const Log& whole, const Log& part) const {
     return &cut(whole, part.end()) == &part;
   }
 
-  [[nodiscard]] const Log& saved() const { return *saved_.back(); }
-  [[nodiscard]] const Log& saved(nopaxos::Slot slot) const { return *saved_.at(slot.value); }
-  [[nodiscard]] bool is_saved(const Log& log) const {
-    return log.end() <= saved().end() && &saved(log.end()) == &log;
+  [[nodiscard]] const Log& committed() const { return *committed_.back(); }
+  [[nodiscard]] const Log& committed(nopaxos::Slot slot) const {
+    return *committed_.at(slot.value);
   }
-  // `log` must contain saved().
-  void save(const Log& log) {
-    saved_.resize(log.end().value + 1);
-    for (const Log* part = &log; !saved_[part->end().value]; part = part->parent) {
-      saved_[part->end().value] = part;
+  [[nodiscard]] bool is_committed(const Log& log) const {
+    return log.end() <= committed().end() && &committed(log.end()) == &log;
+  }
+  // `log` must contain committed().
+  void commit(const Log& log) {
+    committed_.resize(log.end().value + 1);
+    for (const Log* part = &log; !committed_[part->end().value]; part = part->parent) {
+      committed_[part->end().value] = part;
     }
   }
 
  private:
   absl::node_hash_map<nopaxos::Digest, Log> logs_;
-  std::vector<const Log*> saved_;  // By slot.
+  std::vector<const Log*> committed_;  // By slot.
 };
 
 }  // namespace tidelock::sim

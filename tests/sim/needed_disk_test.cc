@@ -95,7 +95,8 @@ TEST(NeededDisk, TheSameCandidateMakesWayInASecondOutage) {
 }
 
 // The sound sequencer needs the slow disk's vote, and is replaced before that disk has written a
-// snapshot. The faulty one gets small calls saved without it, so it then needs a newer snapshot.
+// snapshot. The faulty one gets small calls committed without it, so it then needs a newer
+// snapshot.
 TEST(NeededDisk, ASoundSequencerIsKeptWhileANeededReplicaWritesASnapshot) {
   std::uint64_t late = 0;
   for (std::uint64_t seed = 1; seed <= kDiskSeeds; ++seed) {

@@ -39,12 +39,12 @@ class OldLog {
 
 void write_and_vote(Cluster& cluster, ReplicaHost& host, const OldCluster& old, nopaxos::Slot end,
                     nopaxos::Slot sync_point) {
-  nopaxos::Standing standing{old.view, old.view, sync_point, nopaxos::Trust::kVerified};
+  nopaxos::HardState hard_state{old.view, old.view, sync_point, nopaxos::Trust::kVerified};
   for (const ReplicaHost& each : cluster.replicas()) {
-    standing.generations[each.index()] = {each.index() + 1U};
+    hard_state.generations[each.index()] = {each.index() + 1U};
   }
-  standing.generation = standing.generations[host.index()];
-  host.write_disk(standing, std::span(old.log).first(end.value));
+  hard_state.generation = hard_state.generations[host.index()];
+  host.write_disk(hard_state, std::span(old.log).first(end.value));
   const nopaxos::Prefix& last = old.log[end.value - 1].prefix;
   cluster.world().invariants.on_send(
       host.index(), nopaxos::Votes{old.view, last.session.number, end, {last.mark.digest}});
@@ -87,10 +87,10 @@ OldCluster write_old_disks(Cluster& cluster) {
   }
   for (ReplicaHost& host : cluster.replicas()) {
     const nopaxos::Slot end = registered + 1 + world.random.below(kOldLeases);
-    write_and_vote(cluster, host, old, end, std::min(end, cluster.saved().end()));
+    write_and_vote(cluster, host, old, end, std::min(end, cluster.committed().end()));
   }
   world.invariants.set_old_release_runs(false);
-  leases.resize(lead(cluster.saved().end(), registered));
+  leases.resize(lead(cluster.committed().end(), registered));
   old.saved_leases = std::move(leases);
   return old;
 }

@@ -15,7 +15,7 @@ struct OldCluster {
 };
 
 // For a cluster whose plan has old disks, before any server starts. The seed decides how much of
-// the log each disk has, and how much of that it knows to be saved.
+// the log each disk has, and how much of that it knows to be committed.
 OldCluster write_old_disks(Cluster& cluster);
 
 }  // namespace tidelock::sim

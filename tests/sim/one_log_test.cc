@@ -1,5 +1,5 @@
-// The rules by which a view change finds every saved entry in one log, and by which one sequencer
-// at a time fills the slots. Each story fails with one of the patches in tests/mutants.
+// The rules by which a view change finds every committed entry in one log, and by which one
+// sequencer at a time fills the slots. Each story fails with one of the patches in tests/mutants.
 #include "sim/story.h"
 
 namespace tidelock::sim {
@@ -28,7 +28,7 @@ TEST(OneLog, AFollowerTakesNoNoOpBeforeItHasTheEarlierOnes) {
   run_until_counted(cluster, Event::kNoOpDecided);
   const Slot skipped = last_noop(leader);
   const CallPtr bob = cluster.await(cluster.add_client().acquire("printer"));
-  ASSERT_TRUE(bob->granted());  // So the no-op in Ada's slot is saved.
+  ASSERT_TRUE(bob->granted());  // So the no-op in Ada's slot is committed.
 
   // The follower reports every no-op so far as known, and then forgets them in a crash.
   follower.slow_disk(1s);
@@ -46,7 +46,7 @@ TEST(OneLog, AFollowerTakesNoNoOpBeforeItHasTheEarlierOnes) {
   cluster.run_for(20ms);
   ASSERT_FALSE(has_noop(follower, skipped));
 
-  // With a later no-op, its log would outrank the logs that have the saved one.
+  // With a later no-op, its log would outrank the logs that have the committed one.
   const SingleAttempt later(cluster, cat, "Cat");
   run_until_counted(cluster, Event::kNoOpDecided);
   cluster.run_for(5ms);
@@ -60,8 +60,8 @@ TEST(OneLog, AFollowerTakesNoNoOpBeforeItHasTheEarlierOnes) {
 
 // The leader skips Ada's request, tells only the loyalist, and dies. The other three start a view
 // from a log that ends before her slot.
-struct UnsavedNoOp : testing::Test {
-  UnsavedNoOp() {
+struct UncommittedNoOp : testing::Test {
+  UncommittedNoOp() {
     cluster.standby().crash();
     ReplicaHost& leader = cluster.leader();
     ClientHost& client = cluster.add_client();
@@ -87,10 +87,11 @@ struct UnsavedNoOp : testing::Test {
   Slot skipped;
 };
 
-TEST_F(UnsavedNoOp, IsDroppedByAReplicaThatJoinsALaterView) {
-  const View old_view = loyalist.status().standing.last_normal;
+TEST_F(UncommittedNoOp, IsDroppedByAReplicaThatJoinsALaterView) {
+  const View old_view = loyalist.status().hard_state.last_normal;
   isolation->lift();
-  cluster.run_until("it joins", [&] { return loyalist.status().standing.last_normal > old_view; });
+  cluster.run_until("it joins",
+                    [&] { return loyalist.status().hard_state.last_normal > old_view; });
   EXPECT_FALSE(has_noop(loyalist, skipped));
 
   partition->lift();
@@ -99,7 +100,7 @@ TEST_F(UnsavedNoOp, IsDroppedByAReplicaThatJoinsALaterView) {
   EXPECT_TRUE(still_held(cluster, ada->call));
 }
 
-TEST_F(UnsavedNoOp, LosesToWhatALaterViewSaved) {
+TEST_F(UncommittedNoOp, LosesToWhatALaterViewCommitted) {
   partition->lift();
   ASSERT_TRUE(cluster.await(ada->call)->granted());
 
@@ -122,7 +123,7 @@ TEST(OneLog, AHandoverStartsNoViewWithoutPromises) {
   run_until_deposed(cluster, leader);
   const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
 
-  // Neither has heard of the view that saved Ada's lease.
+  // Neither has heard of the view that committed Ada's lease.
   leader.resume();
   heir.resume();
   leader.hand_over();
@@ -157,7 +158,7 @@ TEST(OneLog, AStampOfAnEndedSessionFillsNoSlotOfTheNext) {
   cluster.settle();
 }
 
-TEST(OneLog, AStandbyDoesNotStampUntilItsSessionIsSaved) {
+TEST(OneLog, AStandbyDoesNotStampUntilItsSessionIsCommitted) {
   Cluster cluster;
   SequencerHost& standby = cluster.standby();
   Trap& start_view = cluster.trap(carrying<StartView>());

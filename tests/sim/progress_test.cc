@@ -109,7 +109,7 @@ TEST(Progress, ACandidateOutwaitsASlowDiskThatNoMajorityCanDoWithout) {
   cluster.leader().crash();
 
   cluster.run_until("it leads", [&] { return candidate.status().phase == Phase::kLeading; });
-  EXPECT_EQ(candidate.status().standing.promised.number, before.next());
+  EXPECT_EQ(candidate.status().hard_state.promised.number, before.next());
 }
 
 TEST(Progress, ACandidateThatDoubtsTheSequencersClockReplacesItInTheSameView) {
@@ -126,13 +126,13 @@ TEST(Progress, ACandidateThatDoubtsTheSequencersClockReplacesItInTheSameView) {
 
 TEST(Progress, AnOrderToReplaceASessionThatDoesNotExistDoesNotLieInWaitForIt) {
   Cluster cluster;
-  const SessionNumber present = cluster.saved().prefix.session.number;
+  const SessionNumber present = cluster.committed().prefix.session.number;
   cluster.sequencer().take_over(present.next());
   cluster.run_for(2s);
 
   cluster.standby().take_over(present);
   cluster.run_for(1s);
-  EXPECT_EQ(cluster.saved().prefix.session.number, present.next());
+  EXPECT_EQ(cluster.committed().prefix.session.number, present.next());
 }
 
 TEST(Progress, ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull) {
@@ -153,7 +153,7 @@ TEST(Progress, ANewcomerIsServedThoughAnotherClientKeepsTheQueueFull) {
   EXPECT_LT(cluster.world().now() - began, 500ms);
 }
 
-TEST(Patience, GrowsFromANearMissButNotFromARealFaultAndSoonWearsOff) {
+TEST(Timeouts, GrowsFromANearMissButNotFromARealFaultAndSoonWearsOff) {
   Cluster cluster;
   const Duration least = Settings().failure_timeout;
   ReplicaHost& follower = cluster.follower(0);

@@ -99,7 +99,7 @@ TEST(ProxyOutage, NoLeaseExpiresThoughAClientCallsInVainWhileTheReplicasAreDownT
   EXPECT_EQ(worst_standing(true), Standing::kLapsed);
 }
 
-TEST(ProxyOutage, NoLeaseExpiresThoughAClientCallsInVainWhileTheReplicasSaveNothing) {
+TEST(ProxyOutage, NoLeaseExpiresThoughAClientCallsInVainWhileTheReplicasCommitNothing) {
   const auto worst_standing = [](bool calls) {
     Cluster cluster({.proxies = 3});
     ClientHost& visitor = cluster.add_client({.retry_for = 1s});
@@ -244,9 +244,10 @@ TEST(ProxyOutage, NoLeaseExpiresThoughItsHolderHasOnlyThreeTurnsForTheLongestSea
   }
 }
 
-// Bob is first in line and Cat second. The holder is dead, and its lease ends just after an outage.
-TEST(ProxyOutage, AFirstWaiterThatStillSearchesAfterAnOutageKeepsItsTurn) {
-  const auto turns_lost = [](std::uint64_t seed, Duration left_of_the_lease) {
+// Bob is first in the wait queue and Cat second. The holder is dead, and its lease ends just after
+// an outage.
+TEST(ProxyOutage, AFirstWaiterThatStillSearchesAfterAnOutageKeepsItsOffer) {
+  const auto offers_lost = [](std::uint64_t seed, Duration left_of_the_lease) {
     Cluster cluster({.seed = seed, .proxies = 3});
     firewall_the_sequencers(cluster);
     std::vector<std::pair<CallPtr, CallPtr>> lines;
@@ -279,12 +280,12 @@ TEST(ProxyOutage, AFirstWaiterThatStillSearchesAfterAnOutageKeepsItsTurn) {
     return lost;
   };
   int lost = 0;
-  for (std::uint64_t seed = 1; seed <= 6; ++seed) lost += turns_lost(seed, 120ms);
-  ASSERT_EQ(turns_lost(5, 1500ms), 0);
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) lost += offers_lost(seed, 120ms);
+  ASSERT_EQ(offers_lost(5, 1500ms), 0);
   EXPECT_EQ(lost, 0);
 }
 
-TEST(ProxyOutage, AWaiterWhoseProxyDiesJustBeforeItsTurnHoldsInTime) {
+TEST(ProxyOutage, AWaiterWhoseProxyDiesJustBeforeItsOfferHoldsInTime) {
   bool in_time = true;
   for (Duration offset{}; offset < 200ms; offset += 25ms) {
     Cluster cluster({.proxies = 3});
@@ -323,7 +324,7 @@ bool waiter_holds_in_time(const std::function<void(Cluster&, const Filter& link)
 }
 
 // The proxy still answers its clients with deferrals, so they have no reason to leave it.
-TEST(ProxyOutage, AWaiterWhoseProxySlowsJustBeforeItsTurnHoldsInTime) {
+TEST(ProxyOutage, AWaiterWhoseProxySlowsJustBeforeItsOfferHoldsInTime) {
   const auto delay_by = [](Duration delay) {
     return
         [=](Cluster& cluster, const Filter& link) { cluster.world().network.delay(link, delay); };
@@ -332,7 +333,7 @@ TEST(ProxyOutage, AWaiterWhoseProxySlowsJustBeforeItsTurnHoldsInTime) {
   KNOWN_ISSUE(waiter_holds_in_time(delay_by(200ms)));
 }
 
-TEST(ProxyOutage, AWaiterWhoseProxyIsCutOffJustBeforeItsTurnHoldsInTime) {
+TEST(ProxyOutage, AWaiterWhoseProxyIsCutOffJustBeforeItsOfferHoldsInTime) {
   ASSERT_TRUE(waiter_holds_in_time([](Cluster&, const Filter&) {}));
   const auto cut_off = [](Cluster& cluster, const Filter& link) { cluster.trap(link); };
   ASSERT_TRUE(waiter_holds_in_time(cut_off)) << "its poll's second copy goes to another proxy";
@@ -597,7 +598,7 @@ TEST(DeadProxiesAndFewClients, OneWaitersPollsAreEnoughToKeepTheClockRunning) {
   EXPECT_TRUE(handover.is_done_within(kLateInTrouble));
 }
 
-TEST(LossyProxy, LosesItsClientsBeforeAnyBeliefLapses) {
+TEST(LossyProxy, LosesItsClientsBeforeAnyValidityLapses) {
   Cluster cluster({.proxies = 3});
   const Holders holders(cluster, 300);
   cluster.trap(touching(cluster.proxies()[0]) && !with_clients() && at_random(cluster, 70));
@@ -635,7 +636,7 @@ TEST(LossyProxy, ABurstThatKeepsBeingLostTakesNoOtherCallWithIt) {
   EXPECT_EQ(std::ranges::count_if(others, waits), 0);
 }
 
-TEST(FullProxyNetworks, ThreeOfFourLetNoBeliefLapse) {
+TEST(FullProxyNetworks, ThreeOfFourLetNoValidityLapse) {
   Standing worst = Standing::kHeld;
   for (std::uint64_t seed = 1; seed <= 8 && worst < Standing::kLapsed; ++seed) {
     Cluster cluster({.seed = seed, .settings = {.sequencer_hosts = 2}, .proxies = 4});

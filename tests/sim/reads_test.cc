@@ -36,7 +36,7 @@ class UnloggedRead : public testing::Test {
   ClientHost& reader = cluster.add_client({.retry_for = 1h});
 };
 
-TEST_F(UnloggedRead, WaitsForNoDiskAndShowsNoUnsavedGrant) {
+TEST_F(UnloggedRead, WaitsForNoDiskAndShowsNoUncommittedGrant) {
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(40ms);
   const CallPtr grant = ada.acquire("printer");
   cluster.run_for(5ms);
@@ -74,7 +74,7 @@ TEST_F(UnloggedRead, DoesNotSeeARequestThatBecameANoOpBehindItsFollowersBack) {
 }
 
 TEST_F(UnloggedRead, NeverSeesLessThanAnEarlierOne) {
-  // The replicas save the grant, but the sequencer does not learn that.
+  // The replicas commit the grant, but the sequencer does not learn that.
   ReplicaHost& follower = serving_follower();
   Trap& votes = cluster.trap(carrying<nopaxos::Votes>());
   ada.acquire("printer");
@@ -119,7 +119,7 @@ TEST_F(UnloggedRead, IsNotConfirmedByAReplicaThatHasLostItsDisk) {
     cluster.await(get_printer());
     cluster.run_for(2ms);
   }
-  EXPECT_NE(wiped.status().standing.counts_as(), Trust::kVerified);
+  EXPECT_NE(wiped.status().hard_state.counts_as(), Trust::kVerified);
 }
 
 TEST_F(UnloggedRead, GoesThroughTheLogWhileItsMessagesAreLostAndCausesNoFailover) {
@@ -206,7 +206,7 @@ TEST_F(ReadInAGroupOfThree, IsNotRunOnADeposedLeadersSpeculativeState) {
   run_until_sprung(cluster, batch);
   batch.release();
   cluster.run_for(3ms);
-  ASSERT_GT(deposed.status().executed, deposed.status().standing.sync_point);
+  ASSERT_GT(deposed.status().executed, deposed.status().hard_state.sync_point);
   EXPECT_FALSE(results.sprung());
 }
 
@@ -218,10 +218,10 @@ TEST_F(ReadInAGroupOfThree, GoesToTheOtherFollowerIfTheQuickerOneCannotExecute) 
   EXPECT_EQ(cluster.count(Event::kReadFellBack), 0);
 }
 
-std::uint64_t slots_saved_in(Cluster& cluster, Duration time) {
-  const nopaxos::Slot before = cluster.saved().end();
+std::uint64_t slots_committed_in(Cluster& cluster, Duration time) {
+  const nopaxos::Slot before = cluster.committed().end();
   cluster.run_for(time);
-  return lead(cluster.saved().end(), before);
+  return lead(cluster.committed().end(), before);
 }
 
 TEST(IdleCluster, WritesUnderFourteenSlotsASecondAndLosesNoLeaseTimeOrSession) {
@@ -231,7 +231,7 @@ TEST(IdleCluster, WritesUnderFourteenSlotsASecondAndLosesNoLeaseTimeOrSession) {
   cluster.run_for(100ms);
   cluster.await(ada.acquire("printer", {.ttl = 60s}));
   cluster.run_for(5s);
-  EXPECT_LT(slots_saved_in(cluster, 25s), 25 * 14);
+  EXPECT_LT(slots_committed_in(cluster, 25s), 25 * 14);
   const CallPtr get = cluster.await(ada.read(leases::Get{"printer"}));
   EXPECT_NEAR(get->as<leases::Lease>()->holders.at(0).remaining.count(), 30'000, 3);
 }
@@ -241,7 +241,7 @@ TEST(IdleCluster, IsNotOneWithAWaiter) {
   cluster.await(cluster.add_client().acquire("printer", {.ttl = 60s}));
   cluster.add_client().acquire("printer", {.wait = 1min});
   cluster.run_for(5s);
-  EXPECT_GE(slots_saved_in(cluster, 10s), 10 * 49);
+  EXPECT_GE(slots_committed_in(cluster, 10s), 10 * 49);
 }
 
 TEST(IdleCluster, PassesALeaseOnInTimeThoughSomeSyncsAreSlow) {
@@ -264,7 +264,7 @@ TEST(IdleCluster, TicksAsUsualWhileItsDisksAreSlow) {
   Cluster cluster;
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(15ms);
   cluster.run_for(5s);
-  EXPECT_GE(slots_saved_in(cluster, 10s), 10 * 49);
+  EXPECT_GE(slots_committed_in(cluster, 10s), 10 * 49);
 }
 
 }  // namespace

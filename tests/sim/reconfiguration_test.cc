@@ -50,7 +50,7 @@ void watch_for_compact_batches(Cluster& cluster, bool& seen) {
 TEST(Reconfiguration, AClusterKeepsTheVersionOfItsFirstDisksUntilItIsFinalized) {
   Cluster cluster({.disks_version = nopaxos::kVersion3});
   Trap& new_messages =
-      cluster.trap(carrying<nopaxos::PlacedResults>() || carrying<nopaxos::VersionSaved>());
+      cluster.trap(carrying<nopaxos::PlacedResults>() || carrying<nopaxos::VersionCommitted>());
   bool is_compact = false;
   watch_for_compact_batches(cluster, is_compact);
   const CallPtr held = cluster.await(cluster.add_client().acquire("printer"));
@@ -123,7 +123,7 @@ TEST(Reconfiguration, ALeaderUndoesAFinalizeThatOnlyItHad) {
 // A sequencer of release 0.4.0 can decode neither message.
 TEST(Reconfiguration, ASequencerThatKnowsNothingOfVersion4GoesOnServing) {
   Cluster cluster({.disks_version = nopaxos::kVersion3});
-  const Trap& news = cluster.trap(carrying<nopaxos::VersionSaved>());
+  const Trap& news = cluster.trap(carrying<nopaxos::VersionCommitted>());
   const Trap& results = cluster.trap(carrying<nopaxos::PlacedResults>());
   const NoFailover no_failover(cluster, {nopaxos::Reason::kReconfigured});
   ASSERT_EQ(cluster.leader().finalize(), std::nullopt);
@@ -166,7 +166,7 @@ TEST(Reconfiguration, AReplicaThatDoesNotTakeTheEntryNeverVotesAgain) {
 
 // The sequencer's window is full, so it cannot stamp the entry's slot until earlier slots are
 // answered. By then the replicas have trimmed those.
-TEST(Reconfiguration, VotesForAnEntryInAnUnstampedSlotSaveTheSlotsBeforeIt) {
+TEST(Reconfiguration, VotesForAnEntryInAnUnstampedSlotCommitTheSlotsBeforeIt) {
   Cluster cluster(
       {.settings = {.failure_timeout = 1s, .max_unanswered_slots = 2, .log_tail_bytes = 0}});
   const NoFailover no_failover(cluster, {nopaxos::Reason::kReconfigured});

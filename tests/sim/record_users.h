@@ -8,7 +8,7 @@
 namespace tidelock::sim {
 
 // The part of the workload that uses records. It judges each whole call by the ledger, which the
-// invariants keep from the saved log.
+// invariants keep from the committed log.
 class RecordUsers {
  public:
   RecordUsers(World& world, ClientHost& admin);

@@ -4,14 +4,14 @@
 #include <vector>
 
 #include "leases/machine/lease_machine.h"
-#include "leases/operations.h"
-#include "leases/versions.h"
+#include "leases/operations/operations.h"
+#include "leases/operations/versions.h"
 #include "protocol/entry.h"
 #include "sim/plan.h"
 
 namespace tidelock::sim {
 
-// One lease machine that runs the saved log from its start, with no snapshot and no undo.
+// One lease machine that runs the committed log from its start, with no snapshot and no undo.
 class Reference : private nopaxos::OutputSink {
  public:
   struct Execution {

@@ -32,13 +32,13 @@ TEST(Replacement, AViewWaitsAMomentForTheNewcomerThatItIsFor) {
   ReplicaHost& newcomer = cluster.follower(0);
   move_to_other_machine(newcomer);
   run_until_counted(cluster, Event::kViewRenewed);
-  const ViewNumber renewed = cluster.leader().status().standing.promised.number;
+  const ViewNumber renewed = cluster.leader().status().hard_state.promised.number;
   Trap& distance = cluster.trap(from(newcomer));
   cluster.run_for(5ms);
   distance.release();
 
   cluster.settle();
-  EXPECT_EQ(newcomer.status().standing.last_normal.number, renewed);
+  EXPECT_EQ(newcomer.status().hard_state.last_normal.number, renewed);
 }
 
 // The leader, and then the returned old machine, install a view that admits the new one. Nobody
@@ -55,7 +55,8 @@ void return_just_too_late(Cluster& cluster, ReplicaHost& moved) {
   move_to_other_machine(moved);
   deafness.lift();
   cluster.trap(from(cluster.leader()) && !to(moved));
-  cluster.run_until("it learns of its successor", [&] { return moved.status().standing.replaced; });
+  cluster.run_until("it learns of its successor",
+                    [&] { return moved.status().hard_state.replaced; });
   cluster.run_for(10ms);
 }
 
@@ -79,7 +80,7 @@ void old_machine_does_not_outvote_the_new(bool made_by_init) {
 
   // The old machine's marker says that it has forgotten nothing, and with it they would be three.
   move_to_other_machine(moved);
-  ASSERT_EQ(moved.status().standing.trust, Trust::kVerified);
+  ASSERT_EQ(moved.status().hard_state.trust, Trust::kVerified);
   EXPECT_FALSE(starts_a_view(cluster));
 
   cluster.heal();
@@ -88,7 +89,7 @@ void old_machine_does_not_outvote_the_new(bool made_by_init) {
   EXPECT_TRUE(still_held(cluster, ada));
 }
 
-TEST(Replacement, TheOldMachineDoesNotOutvoteWhatTheNewOneHelpedToSave) {
+TEST(Replacement, TheOldMachineDoesNotOutvoteWhatTheNewOneHelpedToCommit) {
   old_machine_does_not_outvote_the_new(/*made_by_init=*/false);
 }
 
@@ -100,12 +101,12 @@ TEST(Replacement, TheNewMachineWaitsUntilAMajorityKnowsThatTheOldOneIsOut) {
   Cluster cluster;
   ReplicaHost& moved = cluster.follower(0);
   Trap& news = cluster.trap(carrying<StartView>() && !to(moved));
-  const View before = moved.status().standing.last_normal;
+  const View before = moved.status().hard_state.last_normal;
   move_to_other_machine(moved);
   cluster.run_until("it has the view that admits it",
-                    [&] { return moved.status().standing.last_normal > before; });
+                    [&] { return moved.status().hard_state.last_normal > before; });
   cluster.run_for(50ms);
-  EXPECT_EQ(moved.status().standing.trust, Trust::kLost);
+  EXPECT_EQ(moved.status().hard_state.trust, Trust::kLost);
 
   news.lift();
   cluster.settle();
@@ -128,11 +129,11 @@ TEST(Replacement, ANewcomerThatLeavesBeforeItIsAdmittedCostsTheOldMachineNothing
   Cluster cluster;
   ReplicaHost& leader = cluster.leader();
   ReplicaHost& moved = cluster.follower(0);
-  const View view = leader.status().standing.promised;
+  const View view = leader.status().hard_state.promised;
   Trap& promises = cluster.trap(carrying<DoViewChange>());
   move_to_other_machine(moved);
   cluster.run_until("the leader renews its view to admit it",
-                    [&] { return leader.status().standing.promised > view; });
+                    [&] { return leader.status().hard_state.promised > view; });
   move_to_other_machine(moved);
   promises.lift();
 
@@ -165,7 +166,7 @@ TEST(Replacement, AFarNewcomerThatHasGoneIsNotAdmittedOnAnOldAnswer) {
   for (const bool old_machine_is_heard : {false, true}) {
     Cluster cluster;
     ReplicaHost& moved = cluster.follower(0);
-    const View view = cluster.leader().status().standing.promised;
+    const View view = cluster.leader().status().hard_state.promised;
     Trap& answers = cluster.trap(from(moved) && carrying<SyncReply>([=](const SyncReply& it) {
                                    return it.promised > view;
                                  }));
@@ -215,14 +216,14 @@ TEST(Replacement, AnAdmissionThatNoMajorityLearnedOfCostsTheOldMachineNothing) {
   Cluster cluster;
   ReplicaHost& leader = cluster.leader();
   ReplicaHost& moved = cluster.follower(0);
-  const Generation generation = moved.status().standing.generation;
+  const Generation generation = moved.status().hard_state.generation;
   return_just_too_late(cluster, moved);
   cluster.trap(touching(leader, moved));
   run_until_deposed(cluster, leader);
 
   cluster.heal();
   cluster.settle();
-  EXPECT_EQ(moved.status().standing.generation, generation);
+  EXPECT_EQ(moved.status().hard_state.generation, generation);
 }
 
 // The group cannot know that the successor never voted, so only an accepted loss ends this wait.
@@ -233,7 +234,7 @@ TEST(Replacement, AReplacedDiskKeepsItsLogButMakesNoQuorum) {
   ReplicaHost& witness = cluster.follower(1);
   cluster.trap(stamp_of("printer") && !to(leader, moved, witness));
   cluster.await(cluster.add_client().acquire("printer"));
-  const Slot granted = cluster.saved().end();
+  const Slot granted = cluster.committed().end();
   return_just_too_late(cluster, moved);
 
   // The replaced disk is now the only one that knows of Ada, and must keep her through a reboot.
@@ -242,7 +243,7 @@ TEST(Replacement, AReplacedDiskKeepsItsLogButMakesNoQuorum) {
   cluster.heal();
   cluster.trap(stamp_of("printer"));
   EXPECT_FALSE(starts_a_view(cluster));
-  EXPECT_EQ(moved.status().standing.trust, Trust::kUnproven);
+  EXPECT_EQ(moved.status().hard_state.trust, Trust::kUnproven);
   EXPECT_GE(moved.status().end, granted);
 }
 

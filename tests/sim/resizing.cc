@@ -15,7 +15,7 @@ class Resizer {
   explicit Resizer(Cluster& cluster)
       : cluster_(cluster),
         random_(cluster.world().random),
-        smallest_(std::min<std::size_t>(saved_group(cluster).size(), random_.one_of({3, 5}))) {
+        smallest_(std::min<std::size_t>(committed_group(cluster).size(), random_.one_of({3, 5}))) {
     act();
   }
 
@@ -25,7 +25,7 @@ class Resizer {
   // machines, which are never verified again. A learner's first, empty disk does not count.
   bool allows_damage_to(const ReplicaHost& replica) {
     std::erase_if(damaged_, [](const ReplicaHost* other) { return !other->has_forgotten(); });
-    if (!saved_group(cluster_).has(replica.index())) return false;
+    if (!committed_group(cluster_).has(replica.index())) return false;
     if (!damaged_.contains(&replica) && damaged_.size() >= (smallest_ - 1) / 2) return false;
     damaged_.insert(&replica);
     return true;
@@ -36,7 +36,7 @@ class Resizer {
     if (DiskSurvey(cluster_).has_quorum) return;
     for (ReplicaHost& replica : cluster_.replicas()) {
       if (!replica.has_forgotten() || !damaged_.contains(&replica)) continue;
-      if (replica.status().standing.trust == nopaxos::Trust::kLost) continue;
+      if (replica.status().hard_state.trust == nopaxos::Trust::kLost) continue;
       replica.wipe();
       replica.start();
     }
@@ -49,7 +49,7 @@ class Resizer {
   // It acts again before a former disk that has run all along could be promoted.
   void act() {
     cluster_.world().timeline.after(random_.spread(1ms, 100ms), [this] { act(); });
-    const nopaxos::Membership group = saved_group(cluster_);
+    const nopaxos::Membership group = committed_group(cluster_);
     const std::optional<nopaxos::ReplicaIndex> learner = group.learner();
     if (learner && std::exchange(recruited_in_, group.version) != group.version) {
       start_recruit(
@@ -69,7 +69,7 @@ class Resizer {
     }
   }
 
-  // As a spare does, but with no patience, and now and then for a voter that runs.
+  // As a spare does, but without waiting, and now and then for a voter that runs.
   void replace_one(const nopaxos::Membership& group) {
     const auto voter = static_cast<nopaxos::ReplicaIndex>(random_.below(nopaxos::kMaxReplicas));
     if (group.learner() || !group.voters[voter]) return;
@@ -95,8 +95,8 @@ class Resizer {
 
 }  // namespace
 
-nopaxos::Membership saved_group(Cluster& cluster) {
-  return cluster.world().invariants.saved_group();
+nopaxos::Membership committed_group(Cluster& cluster) {
+  return cluster.world().invariants.committed_group();
 }
 
 std::optional<nopaxos::ConfigRefusal> order_group(Cluster& cluster, nopaxos::Membership next,
@@ -120,7 +120,7 @@ std::optional<nopaxos::ConfigRefusal> order_addition(
     Cluster& cluster, nopaxos::ReplicaIndex place, std::optional<nopaxos::ReplicaIndex> replaces) {
   cluster.provide_machines(place + 1);
   cluster.replicas()[place].give_up_place();
-  nopaxos::Membership next = saved_group(cluster);
+  nopaxos::Membership next = committed_group(cluster);
   next.learners[place] = true;
   return order_group(cluster, next, replaces);
 }
@@ -130,7 +130,7 @@ std::optional<nopaxos::ConfigRefusal> order_removal(Cluster& cluster, nopaxos::R
     cluster.leader().hand_over();
     return nopaxos::ConfigRefusal::kNotLeader;
   }
-  nopaxos::Membership next = saved_group(cluster);
+  nopaxos::Membership next = committed_group(cluster);
   next.voters[place] = next.learners[place] = false;
   return order_group(cluster, next);
 }
@@ -139,14 +139,14 @@ void start_recruit(Cluster& cluster, nopaxos::ReplicaIndex place, Recruit recrui
   ReplicaHost& replica = cluster.replicas()[place];
   if (recruit == Recruit::kOtherMachine) replica.change_machine();
   if (recruit != Recruit::kFormerDisk) replica.wipe();
-  replica.set_listed_group(saved_group(cluster));
+  replica.set_listed_group(committed_group(cluster));
   replica.start();
 }
 
 void add_replica(Cluster& cluster, nopaxos::ReplicaIndex place, Recruit recruit) {
   cluster.eventually("a learner is added", [&] {
-    if (!saved_group(cluster).has(place)) order_addition(cluster, place);
-    return saved_group(cluster).has(place);
+    if (!committed_group(cluster).has(place)) order_addition(cluster, place);
+    return committed_group(cluster).has(place);
   });
   start_recruit(cluster, place, recruit);
   cluster.settle();
@@ -154,8 +154,8 @@ void add_replica(Cluster& cluster, nopaxos::ReplicaIndex place, Recruit recruit)
 
 void remove_replica(Cluster& cluster, nopaxos::ReplicaIndex place) {
   cluster.eventually("a replica is removed", [&] {
-    if (saved_group(cluster).has(place)) order_removal(cluster, place);
-    return !saved_group(cluster).has(place);
+    if (committed_group(cluster).has(place)) order_removal(cluster, place);
+    return !committed_group(cluster).has(place);
   });
 }
 
@@ -168,11 +168,11 @@ void live_while_resizing(Cluster& cluster) {
   nemesis.limit_damage([&](const ReplicaHost& host) { return resizer.allows_damage_to(host); });
   for (int storm = 0; storm < 3; ++storm) {
     nemesis.rage(cluster.world().random.between(500ms, 2s));
-    const nopaxos::Slot saved = cluster.saved().end();
+    const nopaxos::Slot committed = cluster.committed().end();
     cluster.eventually("a resized group serves again", [&] {
       cluster.heal();
       resizer.mend_disks();
-      return cluster.saved().end() > saved;
+      return cluster.committed().end() > committed;
     });
     cluster.run_for(cluster.world().random.between(0s, 1s));
   }

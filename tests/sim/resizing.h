@@ -14,8 +14,8 @@ inline constexpr std::string_view kReplacingTrial = "replacing";  // Additions a
 // What the machine that takes a place starts with.
 enum class Recruit : std::uint8_t { kEmptyDisk, kOtherMachine, kFormerDisk };
 
-// The membership in the saved log.
-[[nodiscard]] nopaxos::Membership saved_group(Cluster& cluster);
+// The membership in the committed log.
+[[nodiscard]] nopaxos::Membership committed_group(Cluster& cluster);
 
 // Each gives one order to the last leader, and returns at once.
 // A spare names the voter that it `replaces`.
@@ -28,7 +28,7 @@ std::optional<nopaxos::ConfigRefusal> order_removal(Cluster& cluster, nopaxos::R
 // Starts the learner in `place`, with the configuration file that the addition wrote.
 void start_recruit(Cluster& cluster, nopaxos::ReplicaIndex place, Recruit recruit);
 
-// These return once the replica votes, or its removal is saved. A removed one is left running.
+// These return once the replica votes, or its removal is committed. A removed one is left running.
 void add_replica(Cluster& cluster, nopaxos::ReplicaIndex place,
                  Recruit recruit = Recruit::kEmptyDisk);
 void remove_replica(Cluster& cluster, nopaxos::ReplicaIndex place);

@@ -46,7 +46,7 @@ TEST(ResizedElection, AFileWithAChangeThatAnAcceptedLossUndidStopsNoElection) {
   std::deque<ReplicaHost>& replicas = cluster.replicas();
   replicas[0].crash();
   remove_replica(cluster, 1);
-  replicas[4].set_listed_group(saved_group(cluster));
+  replicas[4].set_listed_group(committed_group(cluster));
   for (ReplicaHost& replica : replicas) replica.crash();
   for (const std::size_t place : {1, 2, 3}) replicas[place].wipe();
   for (const std::size_t place : {0, 1, 2, 3}) replicas[place].start();

@@ -19,11 +19,11 @@ CallPtr hold_for_long(Cluster& cluster, const Bytes& name) {
   return cluster.await(cluster.add_client({.retry_for = 1h}).acquire(name, {.ttl = 1h}));
 }
 
-bool saves_within_a_second(Cluster& cluster) {
+bool commits_within_a_second(Cluster& cluster) {
   cluster.run_for(50ms);
-  const nopaxos::Slot before = cluster.saved().end();
+  const nopaxos::Slot before = cluster.committed().end();
   cluster.run_for(1s);
-  return cluster.saved().end() > before;
+  return cluster.committed().end() > before;
 }
 
 void make_leader(Cluster& cluster, nopaxos::ReplicaIndex place) {
@@ -45,7 +45,7 @@ TEST(Resizing, FromThreeToSevenAndBackWithNoLapseAndNoFounderLeft) {
   const std::uint64_t sessions = cluster.count(Event::kSessionOpened);
 
   for (nopaxos::ReplicaIndex place = 3; place < 7; ++place) add_replica(cluster, place);
-  EXPECT_EQ(saved_group(cluster).size(), 7U);
+  EXPECT_EQ(committed_group(cluster).size(), 7U);
   EXPECT_GE(cluster.count(Event::kSnapshotFetched), 4U);
   for (nopaxos::ReplicaIndex place = 0; place < 4; ++place) {
     make_leader(cluster, place);
@@ -53,7 +53,7 @@ TEST(Resizing, FromThreeToSevenAndBackWithNoLapseAndNoFounderLeft) {
     cluster.run_for(1s);
   }
 
-  EXPECT_EQ(saved_group(cluster).size(), 3U);
+  EXPECT_EQ(committed_group(cluster).size(), 3U);
   EXPECT_EQ(holders.worst_standing(), client::Standing::kHeld);
   EXPECT_EQ(cluster.count(Event::kSessionOpened), sessions);
 }
@@ -63,27 +63,27 @@ TEST(Resizing, FourVotersNeedThreeAndALearnerIsNoHelp) {
   add_replica(cluster, 3);
   make_leader(cluster, 0);
   cluster.replicas()[1].crash();
-  EXPECT_TRUE(saves_within_a_second(cluster));
+  EXPECT_TRUE(commits_within_a_second(cluster));
 
   ASSERT_EQ(order_addition(cluster, 4), std::nullopt);
-  cluster.run_until("it is a learner", [&] { return saved_group(cluster).has(4); });
+  cluster.run_until("it is a learner", [&] { return committed_group(cluster).has(4); });
   start_recruit(cluster, 4, Recruit::kEmptyDisk);
   const ReplicaHost& learner = cluster.replicas()[4];
   cluster.run_until("it is verified",
-                    [&] { return learner.status().standing.trust == Trust::kVerified; });
+                    [&] { return learner.status().hard_state.trust == Trust::kVerified; });
   cluster.replicas()[2].crash();
   const CallPtr call = cluster.add_client({.retry_for = 1h}).acquire("printer", {.ttl = 1h});
-  EXPECT_FALSE(saves_within_a_second(cluster));
+  EXPECT_FALSE(commits_within_a_second(cluster));
   EXPECT_FALSE(call->ended());
 }
 
 TEST(Resizing, UnsafeChangesAreRefusedAndChangeNothing) {
   Cluster cluster(founded_by(5));
   make_leader(cluster, 0);
-  nopaxos::Membership two_fewer = saved_group(cluster);
+  nopaxos::Membership two_fewer = committed_group(cluster);
   two_fewer.voters[3] = two_fewer.voters[4] = false;
   EXPECT_EQ(order_group(cluster, two_fewer), ConfigRefusal::kUnsupported);
-  nopaxos::Membership one_more = saved_group(cluster);
+  nopaxos::Membership one_more = committed_group(cluster);
   one_more.voters[5] = true;
   EXPECT_EQ(order_group(cluster, one_more), ConfigRefusal::kUnsupported);
 
@@ -91,8 +91,8 @@ TEST(Resizing, UnsafeChangesAreRefusedAndChangeNothing) {
   cluster.replicas()[4].crash();
   cluster.run_for(200ms);
   EXPECT_EQ(order_removal(cluster, 1), ConfigRefusal::kNoMajority);
-  EXPECT_TRUE(saves_within_a_second(cluster));
-  EXPECT_FALSE(saved_group(cluster).has_changed());
+  EXPECT_TRUE(commits_within_a_second(cluster));
+  EXPECT_FALSE(committed_group(cluster).has_changed());
 
   ASSERT_EQ(order_addition(cluster, 5), std::nullopt);
   EXPECT_EQ(order_removal(cluster, 4), ConfigRefusal::kUnderWay);
@@ -185,7 +185,7 @@ TEST(Resizing, RemovedMachinesThatKeepRunningCauseNoFailover) {
   EXPECT_EQ(Holders(cluster, 3).worst_standing(), client::Standing::kHeld);
 }
 
-// Replica 0 has every saved entry, but only the generations of the first view. With the removed
+// Replica 0 has every committed entry, but only the generations of the first view. With the removed
 // machine of place 4, it would be a majority of the three that are left.
 TEST(Resizing, ARemovedMachineAndALaggardStartNoViewThoughItsPlaceHasBeenFilled) {
   Plan plan = founded_by(5);
@@ -201,7 +201,7 @@ TEST(Resizing, ARemovedMachineAndALaggardStartNoViewThoughItsPlaceHasBeenFilled)
   ASSERT_EQ(order_addition(cluster, 4), std::nullopt);
   cluster.run_for(100ms);
   start_recruit(cluster, 4, Recruit::kOtherMachine);
-  cluster.eventually("it is promoted", [&] { return saved_group(cluster).voters[4]; });
+  cluster.eventually("it is promoted", [&] { return committed_group(cluster).voters[4]; });
   for (const nopaxos::ReplicaIndex place : {2, 3}) remove_replica(cluster, place);
   cluster.eventually("the laggard has a snapshot",
                      [&] { return laggard.status().group.size() == 3; });
@@ -229,14 +229,15 @@ TEST(Resizing, AReplacementNeverShrinksTheGroup) {
   for (const std::uint8_t size : {3, 5}) {
     Cluster cluster(founded_by(size));
     make_leader(cluster, 0);
-    const nopaxos::ReplicaSet founders = saved_group(cluster).voters;
+    const nopaxos::ReplicaSet founders = committed_group(cluster).voters;
     cluster.replicas()[1].crash();
     cluster.run_for(200ms);
     ASSERT_EQ(order_addition(cluster, size, 1), std::nullopt);
-    cluster.run_until("it is a learner", [&] { return saved_group(cluster).has(size); });
+    cluster.run_until("it is a learner", [&] { return committed_group(cluster).has(size); });
     start_recruit(cluster, size, Recruit::kEmptyDisk);
-    cluster.run_until("the voters change", [&] { return saved_group(cluster).voters != founders; });
-    EXPECT_EQ(saved_group(cluster).size(), size + 1U);
+    cluster.run_until("the voters change",
+                      [&] { return committed_group(cluster).voters != founders; });
+    EXPECT_EQ(committed_group(cluster).size(), size + 1U);
   }
 }
 
@@ -246,11 +247,11 @@ TEST(Resizing, ASpareThatDiesAsItVotesStopsNothing) {
   cluster.replicas()[1].crash();
   cluster.run_for(200ms);
   ASSERT_EQ(order_addition(cluster, 3, 1), std::nullopt);
-  cluster.run_until("it is a learner", [&] { return saved_group(cluster).has(3); });
+  cluster.run_until("it is a learner", [&] { return committed_group(cluster).has(3); });
   start_recruit(cluster, 3, Recruit::kEmptyDisk);
-  cluster.run_until("it votes", [&] { return saved_group(cluster).voters[3]; });
+  cluster.run_until("it votes", [&] { return committed_group(cluster).voters[3]; });
   cluster.replicas()[3].crash();
-  KNOWN_ISSUE(saves_within_a_second(cluster));
+  KNOWN_ISSUE(commits_within_a_second(cluster));
 }
 
 TEST(Resizing, AListThatDropsTheRecordOfProxiesIsRefused) {
@@ -260,7 +261,7 @@ TEST(Resizing, AListThatDropsTheRecordOfProxiesIsRefused) {
     cluster.run_for(500ms);
     nopaxos::ClusterConfig next = cluster.leader().replica().config();
     ++next.number;
-    nopaxos::Membership& group = next.members.group = saved_group(cluster);
+    nopaxos::Membership& group = next.members.group = committed_group(cluster);
     group.version = std::max(group.version.next(), {cluster.world().date().value});
     next.members.proxy_record() = record;
     return cluster.leader().reconfigure(next);

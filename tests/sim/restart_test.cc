@@ -33,14 +33,14 @@ void view_does_not_start_from_a_forgotten_promise(bool by_old_copy) {
   candidate.pause();
   cluster.trap(touching(candidate) && !touching(waverer));
 
-  // The amnesiac is verified in a view below the one that it promised, and helps to save a write.
+  // The amnesiac is verified in a view below the one that it promised, and helps to commit a write.
   amnesiac.cut_power();
   by_old_copy ? amnesiac.roll_back(backup) : amnesiac.wipe();
   amnesiac.start();
   silence.lift();
   run_until_voting(cluster, amnesiac);
   cluster.run_for(20ms);
-  ASSERT_LT(amnesiac.status().standing.promised, candidate.status().standing.promised);
+  ASSERT_LT(amnesiac.status().hard_state.promised, candidate.status().hard_state.promised);
   cluster.trap(touching(waverer) && !touching(candidate));
   const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
   cluster.run_for(300ms);
@@ -49,7 +49,7 @@ void view_does_not_start_from_a_forgotten_promise(bool by_old_copy) {
   question.lift();
   candidate.resume();
   cluster.run_for(100ms);
-  EXPECT_EQ(waverer.status().standing.promised, candidate.status().standing.promised);
+  EXPECT_EQ(waverer.status().hard_state.promised, candidate.status().hard_state.promised);
   EXPECT_NE(candidate.status().phase, Phase::kLeading);
 
   cluster.heal();
@@ -85,7 +85,7 @@ TEST(Restart, AWipedVoterDoesNotRecoverFromPeersWhoMissedItsVote) {
   amnesiac.start();
   cluster.run_for(1s);
   EXPECT_EQ(&cluster.leader(), &leader);  // The other two and the amnesiac are no quorum.
-  EXPECT_EQ(amnesiac.status().standing.trust, Trust::kLost);
+  EXPECT_EQ(amnesiac.status().hard_state.trust, Trust::kLost);
 
   its_vote.release();
   ASSERT_TRUE(cluster.await(ada.call)->granted());  // The old vote completes her quorum.
@@ -111,7 +111,7 @@ TEST(Restart, MessagesForAFormerIncarnationNeitherVerifyNorDisplaceTheNext) {
   Trap& renewal = cluster.trap(from(replica) && carrying<SyncReply>());
   start_view.replay();
   cluster.run_for(50ms);
-  EXPECT_EQ(replica.status().standing.trust, Trust::kLost);
+  EXPECT_EQ(replica.status().hard_state.trust, Trust::kLost);
 
   renewal.lift();
   run_until_counted(cluster, Event::kViewRenewed);
@@ -134,7 +134,7 @@ TEST(Restart, AnOldDirectoryIsNotTrustedThoughTheMachineNeverRebooted) {
   cluster.calm();
   cluster.trap(stamp_of("printer"));
   cluster.run_for(1s);
-  EXPECT_EQ(restored.status().standing.trust, Trust::kLost);
+  EXPECT_EQ(restored.status().hard_state.trust, Trust::kLost);
   EXPECT_EQ(restored.status().phase, Phase::kLeaderless);
 
   cluster.heal();

@@ -166,9 +166,9 @@ TEST_F(ParkedDisk, ANewMemberInAVouchersPlaceVouchesForItButNotForItsImage) {
   cluster.run_for(1s);
   remove_replica(cluster, b.index());
   cluster.eventually("the order is taken", [&] { return !order_addition(cluster, b.index()); });
-  cluster.eventually("it is a learner", [&] { return saved_group(cluster).has(b.index()); });
+  cluster.eventually("it is a learner", [&] { return committed_group(cluster).has(b.index()); });
   start_recruit(cluster, b.index(), Recruit::kEmptyDisk);
-  cluster.eventually("it votes", [&] { return saved_group(cluster).voters[b.index()]; });
+  cluster.eventually("it votes", [&] { return committed_group(cluster).voters[b.index()]; });
   cluster.run_for(200ms);
   d.crash();
   e.crash();

@@ -38,7 +38,8 @@ Duration longest_call(Cluster& cluster, Duration length) {
 
 double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 
-// The link is never up for as long as a save takes, so it passes heartbeats but loses every answer.
+// The link is never up for as long as a commit takes, so it passes heartbeats but loses every
+// answer.
 TEST(Standstill, AFrontendLeavesALinkThatFlapsInStepWithItsCalls) {
   Cluster cluster;
   for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(5ms);
@@ -48,7 +49,20 @@ TEST(Standstill, AFrontendLeavesALinkThatFlapsInStepWithItsCalls) {
   expect_service(cluster, 8s, 5s);
 }
 
-// The link is down for just long enough that a detour begins, and up for less than a save takes.
+// The link is never silent for long enough that the standby's reply would begin a detour.
+TEST(Standstill, AProxyTakesADetourOnceItsFlappingLinkHasLostEveryCall) {
+  for (const Duration phase : {0ms, 3ms, 6ms}) {
+    Cluster cluster({.proxies = 2});
+    for (ReplicaHost& replica : cluster.replicas()) replica.slow_disk(147ms);
+    const Filter is_down{
+        [&](const Packet&) { return (cluster.world().now() + phase) % 410ms < 305ms; }};
+    cluster.trap(touching(cluster.proxies()[0]) && touching(cluster.sequencer()) && is_down);
+    cluster.trap(with_clients() && !touching(cluster.proxies()[0]));
+    expect_service(cluster, 10s, 5s);
+  }
+}
+
+// The link is down for just long enough that a detour begins, and up for less than a commit takes.
 TEST(Standstill, AProxyKeepsItsDetourWhileItsLinkFlaps) {
   for (const Duration down : {310ms, 330ms, 345ms}) {
     Cluster cluster({.proxies = 2});
@@ -157,7 +171,7 @@ TEST(Standstill, ANewcomerThatNeverShowsUpDoesNotShieldAStuckLeader) {
   EXPECT_LT(seconds(longest_call(cluster, 3s)), 2);
 }
 
-TEST(Standstill, AnOutageWithoutElectionsEarnsASlowDiskNoPatience) {
+TEST(Standstill, AnOutageWithoutElectionsEarnsASlowDiskNoLongerTimeout) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   cluster.follower(3).slow_disk(5s);
   longest_call(cluster, 12s);
@@ -291,7 +305,7 @@ TEST(Standstill, DisksThatAllTakeNineSecondsServeThroughAFailover) {
   EXPECT_TRUE(serves_with_disks_that_take(9s, [](Cluster& it) { it.leader().crash(); }));
 }
 
-// The fast disks have the session's opening entry long before it is saved.
+// The fast disks have the session's opening entry long before it is committed.
 TEST(Standstill, ThreeDisksThatTakeNineSecondsServeThroughAFailover) {
   EXPECT_TRUE(serves_with_disks_that_take(9s, [](Cluster& it) {
     for (ReplicaHost* fast : {&it.leader(), &it.follower(0)}) fast->slow_disk(1ms);
@@ -375,7 +389,7 @@ TEST(Standstill, ClientsLeaveASequencerThatCannotLearnThatItWasReplaced) {
   Trap& elsewhere = cluster.trap(touching(client) && touching(standby));
   ASSERT_TRUE(cluster.await(client.acquire("first", {}))->granted());
   cluster.trap(touching(replaced) && touching(standby));
-  cluster.trap(to(replaced) && carrying<SessionSaved>());
+  cluster.trap(to(replaced) && carrying<SessionCommitted>());
   standby.take_over(replaced.status().session.number, Reason::kFailover);
   cluster.run_for(1s);
   ASSERT_TRUE(standby.active());
@@ -468,6 +482,23 @@ TEST(Standstill, ASecondSequencerThatGetsNoLargeDatagramsIsSoonReplacedToo) {
   EXPECT_TRUE(second_outage(500ms) < 2s);
 }
 
+// The backoff has doubled by then.
+TEST(Standstill, AThirdSequencerThatGetsNoLargeDatagramsIsSoonReplacedToo) {
+  Cluster cluster({.proxies = 3});
+  ClientHost& client = cluster.add_client({.retry_for = 1h});
+  Duration outage{};
+  for (const char name : {'a', 'b', 'c'}) {
+    Trap& fault = cluster.trap(to(cluster.sequencer()) && larger_than(400));
+    const TrueTime began = cluster.world().now();
+    cluster.await(client.acquire(Bytes(250, name), {.value = Bytes(leases::kMaxValue, 'v')}));
+    fault.lift();
+    outage = cluster.world().now() - began;
+    cluster.run_for(100ms);
+  }
+  ASSERT_EQ(cluster.count(Reason::kSequencerUnreachable), 3);
+  KNOWN_ISSUE(outage < 2s);
+}
+
 TEST(Standstill, AFastReplicaThatKeepsRebootingDoesNotHurryASlowOne) {
   for (std::size_t place = 0; place < 3; ++place) {
     Cluster cluster({.icmp = 1});
@@ -512,8 +543,7 @@ TEST(Standstill, AFastDiskThatIsFarAwayDoesNotHurryASlowOne) {
   }
 }
 
-// A rebuild counts as work whether or not it gets on, and no follower is far enough ahead to
-// object.
+// A rebuild counts as work whether or not it gets on, and the followers are only a little ahead.
 TEST(Standstill, ALeaderWhoseStateMachineIsStuckInARebuildIsReplaced) {
   Cluster cluster({.settings = {.snapshot_after_bytes = 4 << 10, .log_tail_bytes = 0}});
   expect_service(cluster, 500ms, 1s);
@@ -525,14 +555,11 @@ TEST(Standstill, ALeaderWhoseStateMachineIsStuckInARebuildIsReplaced) {
   cluster.leader().crash();
   const CallPtr call = cluster.add_client({.retry_for = 1h}).acquire("printer");
   cluster.run_for(kProgressBound);
-  const bool in_time = call->ended();
-  stuck.crash();
-  ASSERT_TRUE(cluster.await(call)->granted());
-  KNOWN_ISSUE(in_time);
+  EXPECT_TRUE(call->granted());
 }
 
-// The other sequencer would have a majority of fast disks. But slots are still answered, so it is
-// never tried.
+// The other sequencer would have a majority of fast disks. Slots are still answered, so there is no
+// stall to show that.
 TEST(Standstill, ASequencerWhoseOnlyMajorityHasAVerySlowDiskMakesWayForABetterOne) {
   Cluster cluster({.settings = {.sequencer_hosts = 2}});
   ReplicaHost& slow = cluster.follower(3);
@@ -551,11 +578,65 @@ TEST(Standstill, ASequencerWhoseOnlyMajorityHasAVerySlowDiskMakesWayForABetterOn
   worse.crash();
   cluster.run_for(kProgressBound);
   ASSERT_LT(longest_call(cluster, 1s), 1s);
-  KNOWN_ISSUE(longest <= kProgressBound);
+  EXPECT_LE(longest, kProgressBound);
 }
 
-// The leader's state is sound, but has slots that only the laggards' votes could save. So it cannot
-// publish the new snapshot that they need.
+// One replica is paused, and the sequencer does not hear `hidden`. So it needs the slow disk.
+struct NeedsASlowDisk {
+  explicit NeedsASlowDisk(Duration write) {
+    standby.crash();
+    slow.slow_disk(write);
+    cluster.trap(from(hidden) && to(cluster.sequencer()));
+    cluster.follower(0).pause();
+  }
+  void start_standby() {
+    longest_call(cluster, 1ms);
+    standby.start();
+    cluster.run_for(1s);
+  }
+
+  Cluster cluster{{.settings = {.sequencer_hosts = 2}}};
+  std::array<ReplicaHost*, 2> fast{&cluster.leader(), &cluster.follower(1)};
+  ReplicaHost& hidden = cluster.follower(2);
+  ReplicaHost& slow = cluster.follower(3);
+  SequencerHost& standby = cluster.standby();
+};
+
+TEST(Standstill, ALeaderThatNeedsAVerySlowDiskMakesWayForOneThatHearsAFasterMajority) {
+  for (const Duration write : {3s, 6s}) {
+    for (const std::size_t deaf : {0, 1}) {
+      NeedsASlowDisk story(write);
+      story.cluster.trap(from(story.hidden) && to(*story.fast[deaf]));
+      story.start_standby();
+      EXPECT_LE(longest_call(story.cluster, 1s), kProgressBound) << seconds(write) << " " << deaf;
+    }
+  }
+}
+
+// The hidden replica is elected. Its sessions lapse long before six writes would show a stall.
+TEST(Standstill, ALeaderThatTheSequencerDoesNotHearStepsDownThoughADiskIsVerySlow) {
+  for (const Duration write : {6s, 7s}) {
+    NeedsASlowDisk story(write);
+    EXPECT_LE(longest_call(story.cluster, 1ms), 8 * write);
+  }
+}
+
+// No leader can do without the slow disk, but the standby's acknowledgements suggest that one can.
+TEST(Standstill, ElectionsEndThoughANeededDiskTakesSixSecondsAndLinksAreBroken) {
+  NeedsASlowDisk story(6s);
+  Cluster& cluster = story.cluster;
+  for (const ReplicaHost* deaf : story.fast) cluster.trap(from(story.hidden) && to(*deaf));
+  story.start_standby();
+  const CallPtr call = cluster.add_client({.retry_for = 1h}).acquire("printer");
+  cluster.run_for(1min);
+  const bool in_time = call->ended();
+  cluster.calm();
+  ASSERT_TRUE(cluster.await(call)->ended());
+  KNOWN_ISSUE(in_time);
+}
+
+// The leader's state is sound, but has slots that only the laggards' votes could commit. So it
+// cannot publish the new snapshot that they need.
 TEST(Standstill, TwoLaggardsCatchUpFromALeaderWhoseSnapshotIsDamaged) {
   const auto serves = [](bool damaged) {
     Cluster cluster(

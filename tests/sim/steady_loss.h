@@ -1,11 +1,11 @@
-// Finds in the saved log alone the outages in which batches keep being lost.
+// Finds in the committed log alone the outages in which batches keep being lost.
 #pragma once
 
 #include <algorithm>
 #include <optional>
 #include <set>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "protocol/entry.h"
 #include "protocol/parsed_batch.h"
 #include "sim/timeline.h"
@@ -23,20 +23,21 @@ inline bool is_renewal(const nopaxos::Request& request) {
 inline bool is_large(const nopaxos::Request& request) { return wire::encode(request).size() > 128; }
 
 // One loss is bad luck. An outage begins with a second, of a batch that was stamped after the first
-// was saved. It ends when a batch as large is saved, or when none is lost for `longest_gap`.
+// was committed. It ends when a batch as large is committed, or when none is lost for
+// `longest_gap`.
 class SteadyLoss {
  public:
   explicit SteadyLoss(Duration longest_gap) : longest_gap_(longest_gap) {}
 
-  // `saved` is where the saved log ended when the batch was stamped.
-  void note_lost(nopaxos::Slot slot, ByteView batch, TrueTime stamped_at, nopaxos::Slot saved) {
+  // `committed` is where the committed log ended when the batch was stamped.
+  void note_lost(nopaxos::Slot slot, ByteView batch, TrueTime stamped_at, nopaxos::Slot committed) {
     if (harms_no_holder(batch)) return;
     if (!run_ || stamped_at - run_->last_at > longest_gap_) run_ = Run{.first = slot};
-    if (!run_->outage_from && saved >= run_->first) run_->outage_from = slot;
+    if (!run_->outage_from && committed >= run_->first) run_->outage_from = slot;
     run_->last_at = stamped_at;
     least_bytes_ = std::min(least_bytes_, batch.size());
   }
-  void note_saved(std::size_t bytes) {
+  void note_committed(std::size_t bytes) {
     if (bytes < least_bytes_) return;
     run_.reset();
     least_bytes_ = nopaxos::kNearlyFullBatch;

@@ -86,9 +86,9 @@ inline void run_until_deposed(Cluster& cluster, const ReplicaHost& leader) {
 
 // Whether the service tells a stranger that the lease which `call` won is still current.
 inline bool still_held(Cluster& cluster, const CallPtr& call) {
-  const client::Belief& belief = call->holding().belief();
+  const client::LocalValidity& validity = call->holding().validity();
   const CallPtr answer =
-      cluster.await(cluster.add_client().read(leases::Validate{belief.name, belief.token}));
+      cluster.await(cluster.add_client().read(leases::Validate{validity.name, validity.token}));
   return answer->as<leases::Validity>() != nullptr && answer->as<leases::Validity>()->current;
 }
 

@@ -478,7 +478,7 @@ void expect_safe_behind_two_lossy_proxies(std::uint64_t seed) {
   EXPECT_EQ(count_worse(leases, client::Standing::kInDoubt), 0) << "lapsed";
 }
 
-TEST(Stranded, TwoLossyProxiesOfThreeLetNoBeliefLapse) {
+TEST(Stranded, TwoLossyProxiesOfThreeLetNoValidityLapse) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) expect_safe_behind_two_lossy_proxies(seed);
 }
 

@@ -1,5 +1,5 @@
 // Streams and mirrors (docs/internals/streams.md). The Chronicle judges all that they show.
-#include "leases/versions.h"
+#include "leases/operations/versions.h"
 #include "sim/story.h"
 
 namespace tidelock::sim {
@@ -285,7 +285,7 @@ CallPtr page_answered_twice(Cluster& cluster, leases::Operation first, leases::O
   run_until_sprung(cluster, tail);
   admin.write(std::move(first));
   cluster.await(admin.write(std::move(last)));
-  admin.list({"machine/"});  // Its pull tells the follower that both are saved.
+  admin.list({"machine/"});  // Its pull tells the follower that both are committed.
   cluster.run_for(5ms);
   EXPECT_FALSE(page->ended());
   tail.lift();

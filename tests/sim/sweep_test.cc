@@ -59,7 +59,7 @@ TEST(Sweep, SeedsThatWereSlowOrStoodStillKeepEveryPromise) {
 }
 
 // Standstill.ASequencerWhoseOnlyMajority... forces what this seed meets when the election goes to
-// s0. Any change of timing may decide that election, so only the story expects the slow call.
+// s0. Any change of timing may decide that election, so only the story judges the slow call.
 TEST(Sweep, TheSeedWhoseSequencerNeedsAVerySlowDiskKeepsEveryOtherPromise) {
   constexpr std::uint64_t kSeed = 940'003'630;
   const Sweep result = sweep(kSeed, 1, 1, 1, std::string(kMatrixTrial));
@@ -76,6 +76,21 @@ TEST(Sweep, CallsEndInTimeThoughANeededSlowDiskMustWriteASnapshot) {
     in_time = in_time && result.violations.empty();
   }
   KNOWN_ISSUE(in_time);
+}
+
+// Whether the seed passes. It may miss only that bound.
+bool keeps(std::uint64_t seed, const std::string& bound) {
+  const Sweep result = sweep(seed, 1, 1);
+  EXPECT_THAT(result.violations, testing::Each(testing::Pair(seed, testing::HasSubstr(bound))));
+  return result.violations.empty();
+}
+
+TEST(UntracedSeeds, AFleetIsNormalSoonAfterAFloodBegins) {
+  KNOWN_ISSUE(keeps(71'232'715'973'723'040, "the fleet is normal again in time"));
+}
+
+TEST(UntracedSeeds, SixFailoversKeepNoShortLeaseAlive) {
+  KNOWN_ISSUE(keeps(54'496'076'559'810'701, "failovers keep no lease alive"));
 }
 
 TEST(Sweep, ASeedReplaysExactly) {

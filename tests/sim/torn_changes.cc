@@ -35,7 +35,7 @@ class Tearer {
 
   // A former disk that has run all along must not be promoted before this has had its turn.
   void start_learner() {
-    const nopaxos::Membership group = saved_group(cluster_);
+    const nopaxos::Membership group = committed_group(cluster_);
     const std::optional<nopaxos::ReplicaIndex> learner = group.learner();
     if (!learner || std::exchange(recruited_in_, group.version) == group.version) return;
     start_recruit(
@@ -90,7 +90,7 @@ class Tearer {
   }
 
   bool order_change() {
-    const nopaxos::Membership group = saved_group(cluster_);
+    const nopaxos::Membership group = committed_group(cluster_);
     for (int attempt = 0; attempt < 4; ++attempt) {
       const auto place = static_cast<nopaxos::ReplicaIndex>(random_.below(nopaxos::kMaxReplicas));
       if (place == cluster_.leader().index()) continue;
@@ -134,10 +134,10 @@ void live_through_torn_changes(Cluster& cluster) {
   for (int episode = 0; episode < kTornEpisodes; ++episode) tearer.play_episode();
   workload.stop();
   cluster.heal();
-  const nopaxos::Slot saved = cluster.saved().end();
+  const nopaxos::Slot committed = cluster.committed().end();
   cluster.eventually("the group serves again, with no learner", [&] {
     tearer.start_learner();
-    return cluster.saved().end() > saved && !saved_group(cluster).learner();
+    return cluster.committed().end() > committed && !committed_group(cluster).learner();
   });
   cluster.settle();
   cluster.eventually("every call ends", [&] { return workload.all_calls_ended(); });

@@ -8,9 +8,9 @@ DiskSurvey::DiskSurvey(Cluster& cluster) {
   std::optional<nopaxos::View> latest;
   nopaxos::Membership group = cluster.world().plan.settings.group;
   for (const ReplicaHost& replica : cluster.replicas()) {
-    if (!replica.up() || replica.status().standing.last_normal <= latest) continue;
-    latest = replica.status().standing.last_normal;
-    generations = replica.status().standing.generations;
+    if (!replica.up() || replica.status().hard_state.last_normal <= latest) continue;
+    latest = replica.status().hard_state.last_normal;
+    generations = replica.status().hard_state.generations;
     group = replica.replica().config().members.group_or(cluster.world().plan.settings.group);
   }
   const auto is_quorum = [&](bool trusted) {
@@ -19,7 +19,7 @@ DiskSurvey::DiskSurvey(Cluster& cluster) {
       if (!replica.up() || !group.voters[replica.index()]) continue;
       const nopaxos::ReplicaIndex place = replica.index();
       const nopaxos::ReplicaStatus status = replica.status();
-      const nopaxos::Standing& disk = status.standing;
+      const nopaxos::HardState& disk = status.hard_state;
       if (replaces(generations, place, disk.generation)) {
         count.add_replaced(disk.trust, disk.last_normal,
                            generations[place].was_given_at(status.home));

@@ -80,7 +80,8 @@ TEST_F(TrustDisks, DoesNotStandInForASilentReplica) {
   EXPECT_FALSE(resumes());
 }
 
-// A bare majority saves a lease. Then one of its disks is an old copy, and `lost` others are empty.
+// A bare majority commits a lease. Then one of its disks is an old copy, and `lost` others are
+// empty.
 void lose_beside_an_old_copy(std::uint8_t replicas, int lost, bool copy_is_old) {
   Cluster cluster({.settings = {.group = {replicas}}});
   const int failures = replicas / 2;

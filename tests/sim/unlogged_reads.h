@@ -13,7 +13,7 @@
 namespace tidelock::sim {
 
 // Checks each result of a read that bypassed the log, as a follower sends it. That state may be
-// older than the end of the saved log, so it is rebuilt by a replay of its own.
+// older than the end of the committed log, so it is rebuilt by a replay of its own.
 class UnloggedReads {
  public:
   UnloggedReads(const Plan& plan, const LogTree& logs, const Annals& annals)
@@ -21,7 +21,7 @@ class UnloggedReads {
 
   void on_batch(const nopaxos::ReadBatch& batch);
   void on_results(const nopaxos::ReadResults& results);
-  // Whether the saved state at `slot` has given this call that result.
+  // Whether the committed state at `slot` has given this call that result.
   [[nodiscard]] bool gave(nopaxos::ConnectionId connection, nopaxos::CallId call,
                           nopaxos::Slot slot, ByteView result) const;
 

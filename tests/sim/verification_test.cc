@@ -28,7 +28,7 @@ TEST(Verification, AViewDoesNotVerifyAReplicaThatRebootedAfterItsDecidingRoundBe
   Cluster cluster;
   ReplicaHost& candidate = cluster.follower(0);
   ReplicaHost& rebooted = cluster.follower(3);
-  const View before = rebooted.status().standing.last_normal;
+  const View before = rebooted.status().hard_state.last_normal;
   let_only_this_one_stand(cluster, candidate);
   Trap& confirmations = cluster.trap(promise_in([](auto round) { return round > 1; }));
   rebooted.cut_power();
@@ -45,11 +45,11 @@ TEST(Verification, AViewDoesNotVerifyAReplicaThatRebootedAfterItsDecidingRoundBe
   confirmations.release();
 
   cluster.run_until("it installs the view",
-                    [&] { return rebooted.status().standing.last_normal > before; });
-  EXPECT_EQ(rebooted.status().standing.trust, Trust::kUnproven);
-  const View installed = rebooted.status().standing.last_normal;
+                    [&] { return rebooted.status().hard_state.last_normal > before; });
+  EXPECT_EQ(rebooted.status().hard_state.trust, Trust::kUnproven);
+  const View installed = rebooted.status().hard_state.last_normal;
   cluster.run_until("a renewal verifies it", [&] { return rebooted.status().voting; });
-  EXPECT_GT(rebooted.status().standing.last_normal, installed);
+  EXPECT_GT(rebooted.status().hard_state.last_normal, installed);
 }
 
 // When the latecomer promises, another's confirmation may long have been forgotten.
@@ -93,14 +93,14 @@ TEST(Verification, TwoOldCopiesWaitForTheOnlyReplicaThatRemembers) {
 TEST(Verification, ANewMachineIsNotAdmittedOneVoteShortOfAMajority) {
   Cluster cluster;
   ReplicaHost& moved = cluster.follower(1);
-  const View before = moved.status().standing.last_normal;
+  const View before = moved.status().hard_state.last_normal;
   Trap& news = cluster.trap(carrying<StartView>() && to(cluster.follower(2), cluster.follower(3)));
   moved.change_machine();
   moved.start();
   cluster.run_until("it has the view that admits it",
-                    [&] { return moved.status().standing.last_normal > before; });
+                    [&] { return moved.status().hard_state.last_normal > before; });
   cluster.run_for(40ms);
-  EXPECT_EQ(moved.status().standing.trust, Trust::kLost);
+  EXPECT_EQ(moved.status().hard_state.trust, Trust::kLost);
 
   news.lift();
   cluster.settle();

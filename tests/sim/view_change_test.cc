@@ -22,7 +22,7 @@ TEST(ViewChange, AReplayedStartViewDoesNotCutBackALiveLog) {
 
   cluster.trap(to(follower) && carrying<Sync>());  // It votes for Ada, not knowing that it counted.
   ASSERT_TRUE(cluster.await(cluster.add_client().acquire("printer"))->granted());
-  const Slot voted_for = cluster.saved().end();
+  const Slot voted_for = cluster.committed().end();
   cluster.trap(to(follower) && carrying<Stamp>());
   start_view.replay();
   cluster.run_for(5ms);
@@ -35,7 +35,7 @@ TEST(ViewChange, ALaggardDoesNotClaimAViewWhoseLogItLacks) {
   Cluster cluster;
   ReplicaHost& leader = cluster.leader();
   ReplicaHost& laggard = cluster.follower(3);
-  const View old_view = laggard.status().standing.last_normal;
+  const View old_view = laggard.status().hard_state.last_normal;
   cluster.trap(to(laggard) && carrying<Stamp>());
   const CallPtr ada = cluster.await(cluster.add_client().acquire("printer"));
 
@@ -43,8 +43,8 @@ TEST(ViewChange, ALaggardDoesNotClaimAViewWhoseLogItLacks) {
   cluster.trap(carrying<StartView>() && !to(laggard));  // Nobody else even begins the new view.
   leader.crash();
   run_until_sprung(cluster, entries);
-  EXPECT_GT(laggard.status().standing.promised, old_view);
-  EXPECT_EQ(laggard.status().standing.last_normal, old_view);
+  EXPECT_GT(laggard.status().hard_state.promised, old_view);
+  EXPECT_EQ(laggard.status().hard_state.last_normal, old_view);
 
   cluster.leader().crash();  // Every one of the last three is needed now.
   cluster.calm();
@@ -85,8 +85,36 @@ TEST(ViewChange, ADeposedLeaderKeepsWhatTheNextViewIsAboutToExecuteToo) {
   EXPECT_EQ(leader.status().events[Event::kSpeculationUndone], 0);
 }
 
-// Followers learn from the sequencer what is saved, so they can trim even beyond the sync point of
-// a leader that renews its view.
+// It has executed a little of its own branch, and given its stuck executor much more. So the new
+// view's sync point passes that state while the replica still hopes for the rest of the branch.
+TEST(ViewChange, ADeposedLeaderDropsAStateThatTheSyncPointHasPassed) {
+  Cluster cluster({.settings = {.asks_before_noop = 1000}});
+  ReplicaHost& leader = cluster.leader();
+  ClientHost& ada = cluster.add_client();
+  cluster.await(ada.acquire("first"));
+  SequencerHost& sequencer = cluster.sequencer();
+  Trap& isolation = cluster.trap(touching(leader) && !touching(sequencer));
+  cluster.trap(from(sequencer) && !to(leader) && carrying<Stamp>());
+  ada.acquire("printer");
+  cluster.run_for(1ms);
+  leader.block_executor(true);
+  for (int i = 0; i < 60; ++i, cluster.run_for(300us)) cluster.add_client().acquire("scanner");
+  const Slot executed = leader.status().executed;
+  sequencer.crash();
+  for (ClientHost& client : cluster.clients()) client.pause();
+  run_until_deposed(cluster, leader);
+  isolation.lift();
+  cluster.run_until("its sync point has passed its state",
+                    [&] { return leader.status().hard_state.sync_point >= executed; });
+  EXPECT_EQ(leader.status().executed, executed);
+  EXPECT_TRUE(leader.status().rebuilding);
+  leader.block_executor(false);
+  cluster.settle();
+  EXPECT_EQ(leader.status().events[Event::kSpeculationUndone], 1);
+}
+
+// Followers learn from the sequencer what is committed, so they can trim even beyond the sync point
+// of a leader that renews its view.
 TEST(ViewChange, ACandidateNeedsNoSnapshotForEntriesThatItHolds) {
   Cluster cluster({.settings = {.snapshot_after_bytes = 4 << 10, .log_tail_bytes = 0}});
   const ReplicaHost& candidate = cluster.follower(0);
@@ -94,7 +122,7 @@ TEST(ViewChange, ACandidateNeedsNoSnapshotForEntriesThatItHolds) {
   cluster.trap(from(cluster.leader()) && to(candidate) && carrying<Sync>());
   int names = 0;
   for (std::size_t other = 1; other <= 3; ++other) {
-    while (cluster.follower(other).status().trimmed <= candidate.status().standing.sync_point) {
+    while (cluster.follower(other).status().trimmed <= candidate.status().hard_state.sync_point) {
       ASSERT_LT(++names, 1000);
       cluster.await(client.acquire(std::to_string(names), {.value = Bytes(200, 'v')}));
     }
@@ -166,7 +194,7 @@ TEST(ViewChange, ALeaderThatSleptForThreeTtlsExpiresNothingAndAnswersNobody) {
 
   partition.lift();
   EXPECT_EQ(cluster.await(read)->as<leases::Lease>()->holder_count, 1);
-  EXPECT_TRUE(ada.believes(*lease));
+  EXPECT_TRUE(ada.is_valid(*lease));
 }
 
 TEST(SessionChange, TwentyThousandRequestsInFlightEachEndExactlyOnce) {
@@ -207,7 +235,7 @@ TEST(SessionChange, TwentyThousandRequestsInFlightEachEndExactlyOnce) {
   cluster.settle();
 
   EXPECT_GT(cluster.count(Event::kOldSessionStamp), 0);
-  const Session session = cluster.saved().prefix.session;
+  const Session session = cluster.committed().prefix.session;
   for (const ReplicaHost& replica : cluster.replicas()) {
     EXPECT_EQ(replica.logged(session.opened_at)->entry, Entry(session));
   }

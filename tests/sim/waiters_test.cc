@@ -5,8 +5,8 @@ namespace tidelock::sim {
 namespace {
 
 struct Waiters : testing::Test {
-  // Ada holds the printer. Bob is first in line, and Cat second.
-  void line_up() {
+  // Ada holds the printer. Bob is first in the wait queue, and Cat second.
+  void queue_up() {
     held = cluster.await(ada.acquire("printer", {.ttl = 1h}));
     bobs = bob.acquire("printer", {.ttl = 1h, .wait = 1h});
     cluster.run_for(50ms);
@@ -51,7 +51,7 @@ TEST_F(Waiters, WithNoDeadOneAheadTheFirstHoldsWithinATenthOfASecondOfTheDeadlin
 }
 
 TEST_F(Waiters, KeepTheirPlacesThroughALongOutage) {
-  line_up();
+  queue_up();
   for (ReplicaHost& replica : cluster.replicas()) replica.pause();
   cluster.run_for(40s);
   for (ReplicaHost& replica : cluster.replicas()) replica.resume();
@@ -61,7 +61,7 @@ TEST_F(Waiters, KeepTheirPlacesThroughALongOutage) {
 
 // To the service, this is also what heavy loss or a long queue in front of it looks like.
 TEST_F(Waiters, KeepTheirPlacesThoughNoPollGetsThroughForTenSeconds) {
-  line_up();
+  queue_up();
   Trap& polls = cluster.trap(from(bob));
   cluster.run_for(10s);
   polls.lift();
@@ -69,8 +69,8 @@ TEST_F(Waiters, KeepTheirPlacesThoughNoPollGetsThroughForTenSeconds) {
   expect_bob_to_be_next();
 }
 
-// A missed turn ends the waiter's activity early, so its place has the least time to spare.
-TEST(WaiterWithAShortTurn, KeepsItsPlaceThoughNothingGetsThroughForThirtySeconds) {
+// A missed offer ends the waiter's activity early, so its place has the least time to spare.
+TEST(WaiterWithAShortOffer, KeepsItsPlaceThoughNothingGetsThroughForThirtySeconds) {
   Cluster cluster({.limits = {.confirm_within = 10ms}});
   ClientHost& ada = cluster.add_client();
   ClientHost& bob = cluster.add_client({.retry_for = 1h});
@@ -95,8 +95,8 @@ TEST(WaiterWithAShortTurn, KeepsItsPlaceThoughNothingGetsThroughForThirtySeconds
   EXPECT_FALSE(dans->reply);
 }
 
-TEST_F(Waiters, OneThatMissesItsTurnHasTheNext) {
-  line_up();
+TEST_F(Waiters, OneThatMissesItsOfferHasTheNext) {
+  queue_up();
   const CallPtr dans = cluster.add_client().acquire("printer", {.wait = 1h});
   bob.pause();
   ada.release(held->holding());

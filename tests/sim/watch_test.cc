@@ -93,7 +93,7 @@ TEST(Election, ACandidateOutwaitsTheLongestWaitAndSucceedsALeaderThatIsCutOff) {
 
   cluster.trap(from(ada));
   ASSERT_TRUE(cluster.await(second)->granted());
-  EXPECT_FALSE(ada.believes(*first));
+  EXPECT_FALSE(ada.is_valid(*first));
   EXPECT_TRUE(cluster.await(news)->as<leases::Lease>());
 }
 

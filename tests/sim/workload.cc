@@ -66,7 +66,7 @@ void Workload::act(ClientHost& client) {
     ClientHost& admin = *clients_.back();  // Anyone else is denied.
     (admin.paused() ? client : admin)
         .write(random_.chance(0.8) ? leases::Operation(leases::Revoke{name})
-                                   : leases::ClearLine{name});
+                                   : leases::ClearWaitQueue{name});
   } else if (roll < 65) {
     campaign(client);
   } else if (roll < 72) {
@@ -91,7 +91,7 @@ void Workload::use_holding(ClientHost& client) {
     client.release(holding);
   } else if (roll < 8) {
     const leases::Secret secret{random_.bits()};
-    handovers_.push_back({client.transfer(holding, secret), secret, holding.belief()});
+    handovers_.push_back({client.transfer(holding, secret), secret, holding.validity()});
   }
   holdings.erase(chosen);  // If it did neither, it believes to the end.
 }
@@ -99,7 +99,7 @@ void Workload::use_holding(ClientHost& client) {
 void Workload::redeem_ticket(ClientHost& client) {
   const auto chosen = handovers_.begin() + random_.below(handovers_.size());
   if (const auto* transferred = chosen->transfer->as<leases::Transferred>()) {
-    client.redeem({transferred->ticket, chosen->secret}, chosen->belief, any_wish().ttl);
+    client.redeem({transferred->ticket, chosen->secret}, chosen->validity, any_wish().ttl);
   }
   if (random_.chance(0.7)) handovers_.erase(chosen);  // Otherwise another may try it too.
 }
@@ -127,7 +127,7 @@ void Workload::gang_up(ClientHost& client) {
     return;
   }
   const client::Holding& lease = *client.holdings().back();
-  const Bytes& name = lease.belief().name;
+  const Bytes& name = lease.validity().name;
   if (name.empty() || name.starts_with(kMemberPrefix)) return;
   const std::size_t first = name.back() % 3;
   std::vector<Bytes> names(first == 2 ? leases::kMaxPartNames + 6 : 2);
@@ -138,7 +138,7 @@ void Workload::gang_up(ClientHost& client) {
 void Workload::schedule(ClientHost& client) {
   ClientHost& admin = clients_.back()->paused() ? client : *clients_.back();
   const client::Holding* holding = any_holding();
-  const Bytes name = holding != nullptr ? holding->belief().name : any_name();
+  const Bytes name = holding != nullptr ? holding->validity().name : any_name();
   if (name.starts_with(kMemberPrefix)) return;
   const std::uint64_t roll = random_.below(10);
   if (roll < 3 && holding != nullptr) {
@@ -154,7 +154,7 @@ void Workload::schedule(ClientHost& client) {
     Wish wish = any_wish();
     wish.wait += 100ms;
     const bool chooses = holding != nullptr && random_.chance(0.5);
-    admin.preempt(name, chooses ? std::optional(holding->belief().token) : std::nullopt, wish);
+    admin.preempt(name, chooses ? std::optional(holding->validity().token) : std::nullopt, wish);
   }
 }
 
@@ -173,8 +173,8 @@ void Workload::campaign(ClientHost& client) {
 void Workload::read(ClientHost& client) {
   const Bytes name = any_name();
   if (!client.holdings().empty() && random_.chance(0.3)) {
-    const client::Belief& belief = client.holdings().front()->belief();
-    client.read(leases::Validate{belief.name, belief.token});
+    const client::LocalValidity& validity = client.holdings().front()->validity();
+    client.read(leases::Validate{validity.name, validity.token});
   } else if (random_.chance(0.3)) {
     watch_from_anywhere(client);
   } else {
@@ -198,7 +198,7 @@ Wish Workload::any_wish() {
   std::optional<leases::Condition> condition;
   if (random_.chance(0.08)) {
     if (const client::Holding* holding = any_holding()) {
-      condition = leases::Condition{holding->belief().name, holding->belief().token};
+      condition = leases::Condition{holding->validity().name, holding->validity().token};
     }
   }
   return {.ttl = random_.one_of<leases::Millis>({100ms, 100ms, 250ms, 800ms}),

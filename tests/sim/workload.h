@@ -25,7 +25,7 @@ class Workload {
   struct Handover {
     CallPtr transfer;
     leases::Secret secret;
-    client::Belief belief;
+    client::LocalValidity validity;
   };
 
   void think(ClientHost& client);

@@ -41,7 +41,7 @@ class HandRenewals {
 
   static void plan(Lease& lease, Instant not_before) {
     const std::shared_ptr holding = lease.holding.lock();
-    const Instant until = holding ? holding->belief().until : not_before;
+    const Instant until = holding ? holding->validity().until : not_before;
     lease.timer->set(std::max(client::renewal_time(lease.phase, until, lease.ttl), not_before));
   }
 

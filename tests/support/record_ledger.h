@@ -11,8 +11,8 @@
 #include <utility>
 #include <vector>
 
-#include "leases/failures.h"
-#include "leases/operations.h"
+#include "leases/operations/failures.h"
+#include "leases/operations/operations.h"
 #include "wire/codec.h"
 
 namespace tidelock::support {

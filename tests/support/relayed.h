@@ -1,6 +1,6 @@
 #pragma once
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::support {
 

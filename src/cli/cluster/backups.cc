@@ -4,9 +4,9 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
-#include "admin/init.h"
+#include "admin/founding/init.h"
 #include "admin/operator.h"
-#include "admin/restore.h"
+#include "admin/recovery/restore.h"
 #include "cli/cluster/operating.h"
 #include "cli/flags.h"
 #include "cli/output.h"

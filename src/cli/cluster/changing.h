@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/reconfiguration.h"
+#include "admin/changes/reconfiguration.h"
 #include "cli/output.h"
 
 namespace tidelock::cli {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "leases/tail.h"
+#include "leases/tails/tail.h"
 
 namespace tidelock::cli {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/output.h"
-#include "leases/tail.h"
+#include "leases/tails/tail.h"
 
 namespace tidelock::cli {
 

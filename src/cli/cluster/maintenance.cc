@@ -1,12 +1,12 @@
 // The commands for restarting and replacing servers while the cluster serves.
 #include <thread>
 
-#include "admin/member_change.h"
-#include "admin/members.h"
+#include "admin/members/member_change.h"
+#include "admin/members/members.h"
+#include "admin/members/spare.h"
 #include "admin/operator.h"
-#include "admin/spare.h"
-#include "admin/volume_diagnosis.h"
-#include "admin/zones.h"
+#include "admin/status/volume_diagnosis.h"
+#include "admin/status/zones.h"
 #include "cli/cluster/operating.h"
 #include "config/members.h"
 #include "monitor/prober.h"
@@ -19,10 +19,10 @@ namespace {
 
 using server::ClusterStatus;
 
-constexpr Duration kCatchUpPatience = 10min;
+constexpr Duration kCatchUpTimeout = 10min;
 
 const nopaxos::View& view_of(const ClusterStatus& serving) {
-  return serving.replicas[*serving.leader()]->status.standing.last_normal;
+  return serving.replicas[*serving.leader()]->status.hard_state.last_normal;
 }
 
 // What a replica that could not lead is doing about it.
@@ -69,7 +69,7 @@ struct Handover {
       }
       return succeeded(status);
     };
-    const ClusterStatus after = admin.await(order_until_done, kOrderPatience);
+    const ClusterStatus after = admin.await(order_until_done, kOrderTimeout);
     if (!succeeded(after)) {
       return fail(options, Exit::kUnknown, "no other replica leads yet; see `tidelock status`");
     }
@@ -110,10 +110,10 @@ struct WaitHealthy {
       return !obstacle;
     };
     ClusterStatus last;
-    for (const Instant end = net::now() + kCatchUpPatience; net::now() < end;) {
+    for (const Instant end = net::now() + kCatchUpTimeout; net::now() < end;) {
       last = server::Operator(config).await(all_ready, kMembersLast);
       if (!obstacle) break;
-      config = server::with_present_members(config);
+      config = server::as_running(config);
     }
     if (obstacle) return fail(options, Exit::kUnavailable, *obstacle);
     // This is no obstacle, since it may take a rolling restart to enlarge the volumes.
@@ -163,7 +163,7 @@ struct WaitHealthy {
 };
 
 struct Replace {
-  static constexpr Duration kReadingPatience = 3s;
+  static constexpr Duration kReadingTimeout = 3s;
 
   unsigned index = 0;
 
@@ -175,10 +175,10 @@ struct Replace {
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
-    const config::Config config = options.load_cluster();
+    const config::Config config = server::with_present_members(options.load_config());
     const std::string address = address_of(server::replica_member(index), config).text();
     server::Operator admin(config);
-    const ClusterStatus before = admin.survey(kSurveyPatience);
+    const ClusterStatus before = admin.survey(kSurveyTimeout);
     if (!before.replicas[index]) {
       return fail(options, Exit::kUnavailable,
                   fmt::format("nothing answers at {}; run `tidelock replica {}` there, with an "
@@ -199,7 +199,7 @@ struct Replace {
       if (!status.could_lead(index)) progress.show(activity(status, index));
       return status.could_lead(index);
     };
-    const ClusterStatus after = admin.await(ready, kCatchUpPatience);
+    const ClusterStatus after = admin.await(ready, kCatchUpTimeout);
     if (!after.could_lead(index)) return fail(options, Exit::kUnknown, activity(after, index));
     try {
       log_address(config);
@@ -219,8 +219,8 @@ struct Replace {
   void log_address(const config::Config& config) const {
     const config::Replica& replica = config.replicas[index];
     if (replica.id == nopaxos::MemberId{}) return;
-    const std::optional saved = server::saved_members(config);
-    if (saved && saved->replicas[index].address == replica.address.text()) return;
+    const std::optional committed = server::committed_members(config);
+    if (committed && committed->replicas[index].address == replica.address.text()) return;
     server::MemberChange(config).move_replica(index);
   }
 
@@ -229,7 +229,7 @@ struct Replace {
     const bool old_one_leads = std::ranges::any_of(status.replicas, [&](const auto& report) {
       if (!report || report->status.phase != nopaxos::ReplicaStatus::Phase::kFollowing)
         return false;
-      const nopaxos::View& view = report->status.standing.promised;
+      const nopaxos::View& view = report->status.hard_state.promised;
       return view.leader == index && view.incarnation != newcomer.incarnation;
     });
     if (!old_one_leads) return std::nullopt;
@@ -246,7 +246,7 @@ struct Replace {
         const server::PeersReport* peers = status.peers(server::member_at(node));
         return !peers || peers->replica_addresses == server::digest_addresses(config);
       };
-      if (knows(admin.insist(node, server::ReadAddresses{}, knows, kReadingPatience))) continue;
+      if (knows(admin.insist(node, server::ReadAddresses{}, knows, kReadingTimeout))) continue;
       return server::member_at(node);
     }
     return std::nullopt;
@@ -258,7 +258,8 @@ struct MoveIn {
 
   // If no server runs, only a spare's own disk says which replica it has become.
   static config::Config with_known_members(config::Config config) {
-    if (const auto saved = server::saved_members(config)) return with_members(config, *saved);
+    if (const auto committed = server::committed_members(config))
+      return with_members(config, *committed);
     for (const config::Spare& spare : std::vector(config.spares)) {
       if (!spare.vacant()) config = with_members(config, server::remembered_members(spare.machine));
     }
@@ -278,7 +279,7 @@ struct MoveIn {
     const std::string address = address_of(server::replica_member(index), config).text();
     const Json fields{{"replica", index}, {"address", address}};
     server::Operator admin(config);
-    const auto running = admin.survey(kSurveyPatience).replicas[index];
+    const auto running = admin.survey(kSurveyTimeout).replicas[index];
     if (running && !running->status.away) {
       return answer(
           options, fields,
@@ -293,7 +294,7 @@ struct MoveIn {
       return status.replicas[index] && !status.replicas[index]->status.away;
     };
     const server::MoveIn order{running->status.incarnation};
-    if (!moved_in(admin.insist(nopaxos::replica_node(index), order, moved_in, kOrderPatience))) {
+    if (!moved_in(admin.insist(nopaxos::replica_node(index), order, moved_in, kOrderTimeout))) {
       return fail(options, Exit::kUnknown, "the replica has not confirmed it; run this again");
     }
     return answer(options, fields,

@@ -1,9 +1,10 @@
 // The commands that list, add and remove the servers of a running cluster.
-#include "admin/members.h"
+#include "admin/members/members.h"
+#include "admin/moves.h"
 
-#include "admin/init.h"
-#include "admin/member_change.h"
-#include "admin/zones.h"
+#include "admin/founding/init.h"
+#include "admin/members/member_change.h"
+#include "admin/status/zones.h"
 #include "cli/cluster/changing.h"
 #include "cli/cluster/operating.h"
 #include "config/members.h"
@@ -28,7 +29,7 @@ std::optional<config::Path> rewrite_members(const Options& options, config::Conf
   return server::rewrite_config(options.config_file, present);
 }
 
-// The change is saved by now, so a file that cannot be written is no failure.
+// The change is committed by now, so a file that cannot be written is no failure.
 std::string save_member_file(const Options& options, const server::MemberChange& change) {
   try {
     const std::optional copy = rewrite_members(options, change.result(), change.reuses_index());
@@ -85,9 +86,11 @@ struct ListMembers {
 
   [[nodiscard]] Exit run(const Options& options) const {
     const config::Config file = options.load_config();
-    const nopaxos::MemberList saved = server::saved_members(file).value_or(nopaxos::MemberList{});
-    const config::Config config = with_members(file, saved);
-    const server::ClusterStatus status = server::Operator(config).survey(kSurveyPatience);
+    const nopaxos::MemberList committed =
+        server::committed_members(file).value_or(nopaxos::MemberList{});
+    const config::Config listed = with_members(file, committed);
+    const config::Config config = with_moves(listed, server::find_moves(listed));
+    const server::ClusterStatus status = server::Operator(config).survey(kSurveyTimeout);
     if (status.silent()) return fail_unserved(options, status, config);
     constexpr auto kRow = "{:<13} {:<9} {:<8} {:<17} {}";
     std::string text = fmt::format(kRow, "SERVER", "STATE", "ANSWERS", "ID", "ADDRESS");
@@ -114,14 +117,14 @@ struct ListMembers {
     text += fmt::format("\n{} voters, of which {} are a majority", group.size(), group.majority());
     std::vector<std::uint8_t> unlisted;
     for (std::uint8_t index = 0; index < nopaxos::kMaxProxies; ++index) {
-      if (((saved.proxies & ~proxy_bits(config)) >> index & 1) != 0) unlisted.push_back(index);
+      if (((committed.proxies & ~proxy_bits(config)) >> index & 1) != 0) unlisted.push_back(index);
     }
     if (!unlisted.empty()) {
       text += fmt::format("\nthe cluster also has {}, whose addresses this file lacks",
                           names_of(Member::Role::kProxy, unlisted));
     }
     if (save && config.members_version != file.members_version) {
-      const std::optional copy = rewrite_members(options, config);
+      const std::optional copy = rewrite_members(options, listed);
       if (copy) text += "\nthe file's earlier text is kept in " + copy->string();
     }
     return answer(options,
@@ -217,7 +220,7 @@ struct RemoveMember {
 
 }  // namespace
 
-config::Config Options::load_cluster() const { return server::with_present_members(load_config()); }
+config::Config Options::load_cluster() const { return server::as_running(load_config()); }
 
 void add_member_commands(Commands& commands) {
   using enum Member::Role;

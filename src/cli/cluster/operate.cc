@@ -25,7 +25,7 @@ struct Status {
     server::Operator admin(config);
     const seal::RoleKeys keyring = seal::read_keyring(config.cluster_key);
     const ClusterStatus status =
-        monitor::Prober(config, keyring, kProbeTimeout).survey(admin, kSurveyPatience);
+        monitor::Prober(config, keyring, kProbeTimeout).survey(admin, kSurveyTimeout);
     const monitor::Busiest busiest =
         monitor::busiest_in(status, principals_of(status, config, keyring));
     Json json = monitor::status_json(status, config);
@@ -70,7 +70,7 @@ struct Failover {
     const auto replaced = [&](const ClusterStatus& status) {
       return status.serving() && session_of(status).number > old;
     };
-    const ClusterStatus after = admin.insist(heir, server::TakeOver{old}, replaced, kOrderPatience);
+    const ClusterStatus after = admin.insist(heir, server::TakeOver{old}, replaced, kOrderTimeout);
     if (!replaced(after)) {
       return fail(options, Exit::kUnknown, "no new session has begun yet; see `tidelock status`");
     }

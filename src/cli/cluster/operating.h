@@ -3,7 +3,7 @@
 
 #include <fmt/core.h>
 
-#include "admin/diagnosis.h"
+#include "admin/status/diagnosis.h"
 #include "cli/flags.h"
 #include "cli/output.h"
 #include "config/table.h"
@@ -11,9 +11,9 @@
 
 namespace tidelock::cli {
 
-inline constexpr Duration kSurveyPatience = 1s;
+inline constexpr Duration kSurveyTimeout = 1s;
 inline constexpr Duration kProbeTimeout = 2s;
-inline constexpr Duration kOrderPatience = 10s;
+inline constexpr Duration kOrderTimeout = 10s;
 
 inline constexpr const char* kTokensAboveHelp =
     "Only if a known token is ahead of the date: go on above this one, and not the date";

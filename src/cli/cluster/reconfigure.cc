@@ -3,8 +3,9 @@
 
 #include <array>
 
-#include "admin/limit_change.h"
-#include "admin/upgrade.h"
+#include "admin/changes/limit_change.h"
+#include "admin/changes/upgrade.h"
+#include "admin/status/upgrade_status.h"
 #include "cli/cluster/changing.h"
 #include "cli/cluster/operating.h"
 #include "config/limit_keys.h"
@@ -37,7 +38,7 @@ struct Upgrade {
   [[nodiscard]] Exit run(const Options& options) const {
     const config::Config config = options.load_cluster();
     server::Operator admin(config);
-    if (action == "status") return show(options, admin.survey(kSurveyPatience), config);
+    if (action == "status") return show(options, admin.survey(kSurveyTimeout), config);
     return run_change(options, [&] {
       const bool changed = finalize_upgrade(admin, config);
       return answer(options, {{"cluster_version", nopaxos::kLatestVersion}, {"changed", changed}},
@@ -109,8 +110,9 @@ struct ShowLimits {
         [](const server::ClusterStatus& now) { return now.leader().has_value(); }, kProbeTimeout);
     const std::optional<std::uint8_t> leader = status.leader();
     if (!leader) return fail_unserved(options, status, config);
-    if (!server::agrees_with(status.replicas[*leader]->process.charter, config)) {
-      throw Error("the cluster runs with another configuration: {}", server::kCharterRule);
+    if (!server::agrees_with(status.replicas[*leader]->process.config_fingerprint, config)) {
+      throw Error("the cluster runs with another configuration: {}",
+                  server::kConfigFingerprintRule);
     }
     const leases::LoggedLimits limits = limits_of(*status.replicas[*leader], config);
     const std::vector<config::NamedLimit> in_file = config::named_limits(config.limits);
@@ -156,7 +158,7 @@ struct SetLimit {
     config::set_limit(wanted, name, value);
     const config::Config config = options.load_cluster();
     server::Operator admin(config);
-    if (const auto status = admin.survey(kSurveyPatience); status.silent()) {
+    if (const auto status = admin.survey(kSurveyTimeout); status.silent()) {
       return fail_unserved(options, status, config);
     }
     return run_change(options, [&] {

@@ -1,8 +1,8 @@
 // The order that lets a group resume when its lost disks leave no allowance for an old copy.
 #include <fmt/format.h>
 
-#include "admin/diagnosis.h"
-#include "admin/trust_order.h"
+#include "admin/recovery/trust_order.h"
+#include "admin/status/diagnosis.h"
 #include "cli/cluster/operating.h"
 #include "storage/checksum.h"
 #include "wire/codec.h"
@@ -37,7 +37,7 @@ struct TrustDisks {
   [[nodiscard]] Exit run(const Options& options) const {
     const config::Config config = options.load_cluster();
     server::Operator admin(config);
-    const server::ClusterStatus status = admin.survey(kSurveyPatience);
+    const server::ClusterStatus status = admin.survey(kSurveyTimeout);
     if (!status.awaits_trust()) {
       return fail(options, Exit::kRefused,
                   "nothing was changed: " + why_trust_is_not_needed(status, config));
@@ -56,7 +56,7 @@ struct TrustDisks {
                       "To go ahead, add: --confirm {}",
                       names, code_to_trust(disks)));
     }
-    if (!server::order_trust(admin, status, kOrderPatience)) {
+    if (!server::order_trust(admin, status, kOrderTimeout)) {
       return fail(options, Exit::kUnknown,
                   "the group has no leader yet, and the order expires in 10 s; see `tidelock "
                   "status`");

@@ -7,9 +7,9 @@
 #include <cerrno>
 #include <set>
 
-#include "admin/diagnosis.h"
-#include "admin/init.h"
-#include "admin/local_cluster.h"
+#include "admin/founding/init.h"
+#include "admin/local/local_cluster.h"
+#include "admin/status/diagnosis.h"
 #include "base/error.h"
 #include "cli/cluster/stop_signals.h"
 #include "cli/keys/principals.h"

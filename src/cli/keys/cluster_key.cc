@@ -5,9 +5,9 @@
 #include <functional>
 #include <set>
 
+#include "admin/founding/role_key_files.h"
 #include "admin/operator.h"
-#include "admin/role_key_files.h"
-#include "admin/spare.h"
+#include "admin/status/idle_spares.h"
 #include "cli/flags.h"
 #include "cli/output.h"
 #include "seal/key_file.h"

@@ -8,7 +8,7 @@
 
 #include "cli/flags.h"
 #include "cli/output.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::cli {
 

@@ -8,17 +8,17 @@
 #include <optional>
 #include <tuple>
 
-#include "admin/members.h"
+#include "admin/members/members.h"
 #include "api/administrator.h"
 #include "base/error.h"
 #include "cli/flags.h"
 #include "cli/keys/policy_flags.h"
 #include "cli/output.h"
 #include "cli/principal_update.h"
-#include "leases/policy_edit.h"
-#include "leases/principal_version.h"
-#include "leases/validation.h"
-#include "leases/versions.h"
+#include "leases/admission/validation.h"
+#include "leases/operations/policy_edit.h"
+#include "leases/operations/principal_version.h"
+#include "leases/operations/versions.h"
 #include "seal/key_file.h"
 #include "server/serial.h"
 

@@ -6,7 +6,7 @@
 #include <charconv>
 #include <cstdlib>
 
-#include "admin/members.h"
+#include "admin/members/members.h"
 #include "api/setup.h"
 #include "seal/key_file.h"
 

@@ -7,8 +7,8 @@
 #include "cli/leases/access.h"
 #include "cli/leases/doorbell.h"
 #include "cli/output.h"
-#include "leases/streams.h"
-#include "leases/validation.h"
+#include "leases/admission/validation.h"
+#include "leases/streams/streams.h"
 #include "trail/query.h"
 #include "trail/recorder.h"
 

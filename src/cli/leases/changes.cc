@@ -107,9 +107,9 @@ struct Cordon : Uncordon {
 struct Revoke {
   std::string name;
   std::optional<Token> token;
-  // Clears the line, and leaves the holders. Off, since live waiters lose their places. Use it on a
-  // line that is full of unwanted ones. There is no gain to measure. It has no journal entry of its
-  // own; journal/bugs/exit-codes-that-lied.md has its exit code.
+  // Clears the wait queue, and leaves the holders. Off, since live waiters lose their places. Use
+  // it on a queue that is full of unwanted ones. There is no gain to measure. It has no journal
+  // entry of its own; journal/bugs/exit-codes-that-lied.md has its exit code.
   bool waiters = false;
   std::optional<Condition> if_held;
   Access access;
@@ -125,7 +125,7 @@ struct Revoke {
   [[nodiscard]] Exit run(const Options& options) const {
     api::Administrator admin = access.connect_as_admin(options);
     if (waiters) {
-      Result<std::uint32_t> cleared = admin.clear_line(name);
+      Result<std::uint32_t> cleared = admin.clear_wait_queue(name);
       if (!cleared) return report(options, cleared.failure());
       print(options, {{"name", name}, {"cleared", cleared.value()}});
       return Exit::kDone;

@@ -8,7 +8,7 @@
 #include "cli/leases/access.h"
 #include "cli/leases/follow.h"
 #include "cli/output.h"
-#include "leases/events.h"
+#include "leases/operations/events.h"
 
 namespace tidelock::cli {
 namespace {

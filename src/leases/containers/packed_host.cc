@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "base/check.h"
-#include "leases/actor.h"
+#include "leases/operations/actor.h"
 
 namespace tidelock::leases {
 namespace {

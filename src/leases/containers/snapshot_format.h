@@ -20,7 +20,7 @@
 //   kHistoryMarks    History::marks(), unless there is none
 //   kClaimFrom       as kClaim, with a SavedProvenance after the Position
 //   kClientFrom      as kClient, with its host and whether it is a guest after the Position
-//   kWitness         a WitnessState; only from cluster version 2 on
+//   kAuditContext         an AuditState; only from cluster version 2 on
 //   kSideShape       the number of a table in State::each_side_table(), and its TableShape
 //   kSideRow         a Position, such a number, and a row of that table; after its shape
 //   kLanes           a SavedLanes, before any claim; only once the names have been spread
@@ -34,7 +34,7 @@
 #include <cstdint>
 
 #include "leases/lease_clock.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::leases {
 
@@ -57,7 +57,7 @@ enum class RecordKind : std::uint8_t {
   kHistoryMarks,
   kClaimFrom,
   kClientFrom,
-  kWitness,
+  kAuditContext,
   kSideShape,
   kSideRow,
   kWaitsReceipt,
@@ -77,8 +77,8 @@ using Position = std::uint32_t;  // Of a row in its table.
 
 struct TableShape {
   std::uint32_t rows = 0;
-  Position end = 0;     // No row has ever been here or beyond.
-  Position patrol = 0;  // The next to be looked at.
+  Position end = 0;          // No row has ever been here or beyond.
+  Position gc_position = 0;  // The next to be looked at.
 };
 
 struct SnapshotHeader {

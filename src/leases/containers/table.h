@@ -74,18 +74,19 @@ class Table {
 
   // Goes on round the table, at most once. Each position costs one of the `steps`, and as many
   // more as `visit` returns.
-  void patrol(std::size_t steps, auto visit) {
+  void collect_garbage(std::size_t steps, auto visit) {
     for (std::size_t left = shape_.end, spent = 0; left > 0 && spent < steps; --left, ++spent) {
-      if (shape_.patrol >= shape_.end) shape_.patrol = 0;
-      prefetch(shape_.patrol + kRowsAhead);
-      const Cell& cell = cells_[shape_.patrol++];
+      if (shape_.gc_position >= shape_.end) shape_.gc_position = 0;
+      prefetch(shape_.gc_position + kRowsAhead);
+      const Cell& cell = cells_[shape_.gc_position++];
       if (cell.in_use()) spent += visit(cell);
     }
   }
 
-  // For prefetching: visits the rows among the patrol's next positions, up to the table's end.
-  void ahead_of_patrol(std::size_t steps, const auto& visit) const {
-    for (Position next = shape_.patrol; next < shape_.end && steps > 0; ++next, --steps) {
+  // For prefetching: visits the rows among the garbage collector's next positions, up to the
+  // table's end.
+  void ahead_of_gc(std::size_t steps, const auto& visit) const {
+    for (Position next = shape_.gc_position; next < shape_.end && steps > 0; ++next, --steps) {
       if (const Row* row = at(next)) visit(*row);
     }
   }
@@ -165,7 +166,7 @@ class Table {
 
   // Restoring goes in three stages, on a table with no rows. Each fails on what cannot be.
   [[nodiscard]] bool begin_restore(TableShape shape, std::size_t most_rows) {
-    shape_ = {.end = shape.end, .patrol = shape.patrol};
+    shape_ = {.end = shape.end, .gc_position = shape.gc_position};
     rows_to_restore_ = shape.rows;
     if (shape.end > most_rows) return false;
     holes_.fill_below(shape.end);
@@ -204,7 +205,7 @@ class Table {
   bool dismantle() { return cells_.dismantle(); }
 
  private:
-  static constexpr Position kRowsAhead = 16;  // Prefetched by the patrol.
+  static constexpr Position kRowsAhead = 16;  // Prefetched by the garbage collector.
   static constexpr Position kScanRows = kChunkSize;
   static constexpr std::size_t kScanBytes = 16 << 10;
 

@@ -10,7 +10,7 @@
 
 #include "base/overloaded.h"
 #include "leases/machine/state.h"
-#include "leases/relay.h"
+#include "leases/operations/relay.h"
 
 namespace tidelock::leases {
 namespace {
@@ -128,14 +128,14 @@ void note_action(State& state, const Lane& lane, const Operation& operation, con
                           auto value) {
     Details details;
     details.add(key, value);
-    state.actions.record(kind, subject, details.text(), lane.witness.actor());
+    state.actions.record(kind, subject, details.text(), lane.audit.actor());
   };
   if (const auto* request = std::get_if<Administer>(&operation)) {
     const auto* rival = std::get_if<Administer::RivalTime>(&request->change);
     if (rival != nullptr ? !rival->time : !std::holds_alternative<Principal>(result)) return;
     Details details;
     const std::string_view kind = add_principal_change(details, *request);
-    state.actions.record(kind, request->principal, details.text(), lane.witness.actor());
+    state.actions.record(kind, request->principal, details.text(), lane.audit.actor());
   } else if (const auto* revoke = std::get_if<Revoke>(&operation)) {
     // A lone holder's is a Change that names its Actor, and schedulers make many of those.
     const auto* revoked = std::get_if<Revoked>(&result);
@@ -150,8 +150,8 @@ void note_action(State& state, const Lane& lane, const Operation& operation, con
       return holder->revoked && !holder->expired(state.clock.now);
     });
     if (revoked > 1) record("revoke", preempt->acquire.name, "holders", revoked);
-  } else if (const auto* clear = std::get_if<ClearLine>(&operation)) {
-    const auto* cleared = std::get_if<LineCleared>(&result);
+  } else if (const auto* clear = std::get_if<ClearWaitQueue>(&operation)) {
+    const auto* cleared = std::get_if<WaitQueueCleared>(&result);
     if (cleared == nullptr || cleared->removed == 0) return;
     record("revoke", clear->name, "waiters", cleared->removed);
   } else if (const auto* write = std::get_if<RecordWrite>(&operation)) {
@@ -163,7 +163,7 @@ void note_action(State& state, const Lane& lane, const Operation& operation, con
     const char* kind = std::holds_alternative<RecordWrite::Add>(write->step)   ? "add-space"
                        : std::holds_alternative<RecordWrite::Set>(write->step) ? "set-space"
                                                                                : "remove-space";
-    state.actions.record(kind, write->space, details.text(), state.witness.actor());
+    state.actions.record(kind, write->space, details.text(), state.audit.actor());
   } else if (const auto* shorten = std::get_if<ShortenWait>(&operation)) {
     if (!std::holds_alternative<WaitLeft>(result)) return;
     record("shorten-wait", {}, "longest_ttl", shorten->longest_ttl);
@@ -198,15 +198,15 @@ PackedHost host_of(const State& state, const Write& write) {
 
 }  // namespace
 
-Result run_witnessed(State& state, Lane& lane, PrincipalId principal, const Write& write,
-                     const Operation& operation, absl::FunctionRef<Result()> apply) {
+Result run_audited(State& state, Lane& lane, PrincipalId principal, const Write& write,
+                   const Operation& operation, absl::FunctionRef<Result()> apply) {
   if (state.config.version < nopaxos::kVersion2) return apply();
-  const Witness::Acting acting(lane.witness, principal, host_of(state, write));
+  const AuditContext::Acting acting(lane.audit, principal, host_of(state, write));
   if (state.config.version >= nopaxos::kVersion3 && revokes_in_vain(state, lane, operation)) {
     return apply();
   }
   Result result = apply();
-  if (std::holds_alternative<Revoked>(result) || std::holds_alternative<LineCleared>(result) ||
+  if (std::holds_alternative<Revoked>(result) || std::holds_alternative<WaitQueueCleared>(result) ||
       std::holds_alternative<Principal>(result) || std::holds_alternative<WaitLeft>(result) ||
       std::holds_alternative<Spaces>(result) || as<Preempt>(operation) != nullptr) {
     note_action(state, lane, unwrap(operation), result);
@@ -217,7 +217,7 @@ Result run_witnessed(State& state, Lane& lane, PrincipalId principal, const Writ
 void note_reconfiguration(State& state, const nopaxos::ClusterConfig& before) {
   const auto record = [&](std::string_view kind, const Details& details) {
     if (!details.text().empty())
-      state.actions.record(kind, {}, details.text(), state.witness.actor());
+      state.actions.record(kind, {}, details.text(), state.audit.actor());
   };
   const std::optional old = logged_limits(before);
   if (before.version != state.config.version) {

@@ -1,9 +1,10 @@
-// Tells the Witness who makes each write, and puts operators' actions into words for the ActionLog.
+// Tells the AuditContext who makes each write, and puts operators' actions into words for the
+// ActionLog.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "protocol/cluster_config.h"
 
 namespace tidelock::leases {
@@ -12,8 +13,8 @@ class Lane;
 struct State;
 
 // `apply` runs `operation`, which is that of `write` or the one that it relays.
-Result run_witnessed(State& state, Lane& lane, PrincipalId principal, const Write& write,
-                     const Operation& operation, absl::FunctionRef<Result()> apply);
+Result run_audited(State& state, Lane& lane, PrincipalId principal, const Write& write,
+                   const Operation& operation, absl::FunctionRef<Result()> apply);
 // For a configuration that has just replaced `before`.
 void note_reconfiguration(State& state, const nopaxos::ClusterConfig& before);
 

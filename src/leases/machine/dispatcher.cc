@@ -4,8 +4,8 @@
 #include <bit>
 #include <utility>
 
-#include "leases/encode_result.h"
-#include "leases/failures.h"
+#include "leases/operations/encode_result.h"
+#include "leases/operations/failures.h"
 
 namespace tidelock::leases {
 namespace {
@@ -65,7 +65,7 @@ void Dispatcher::end_batch(std::optional<LeaseTime> now) {
 }
 
 void Dispatcher::open_lanes(LeaseTime before, std::size_t requests) {
-  const OpenTask task{before, state_.clock.now, state_.witness.date(), requests, out_};
+  const OpenTask task{before, state_.clock.now, state_.audit.date(), requests, out_};
   for (LaneNumber lane = 0; lane < state_.tables.count(); ++lane)
     dispatch(lane, task, Merger::Ignore{});
 }
@@ -77,9 +77,9 @@ void Dispatcher::close_lanes() {
     dispatch(lane, CloseTask{}, Merger::Notify{lane});
 }
 
-void Dispatcher::patrol_home(std::size_t steps) {
+void Dispatcher::collect_home_garbage(std::size_t steps) {
   if (state_.claims.reservations().rows().shape().end == 0) return;
-  run_now(Merger::Notify{}, [&] { return state_.lanes.home().run(PatrolTask{steps}); });
+  run_now(Merger::Notify{}, [&] { return state_.lanes.home().run(GcTask{steps}); });
 }
 
 [[gnu::flatten]] void Dispatcher::write(const ShortWrite& write, const Account& account,
@@ -281,7 +281,7 @@ SideTotals Dispatcher::count_sides() const {
     totals.names += lane.claims.names().size();
     totals.claims += lane.claims.size();
     totals.waiters += lane.claims.waiters();
-    totals.tally += lane.witness.state().tally;
+    totals.tally += lane.audit.state().tally;
     totals.overdue += lane.claims.overdue();
   }
   return totals;

@@ -50,7 +50,7 @@ class Dispatcher {
 
   void open_lanes(LeaseTime before, std::size_t requests);  // That was the time of the last slot.
   void close_lanes();
-  void patrol_home(std::size_t steps);
+  void collect_home_garbage(std::size_t steps);
 
   // Each request begins with the first of these, and ends with one of the others.
   void begin_request(const nopaxos::Request& request) {

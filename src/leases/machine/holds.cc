@@ -52,8 +52,8 @@ void impose(const Holds& holds, State& successor, const State& state) {
   for (const Bytes& name : holds.principals)
     hold_principal(name, holds.serial, successor.principals);
 
-  const Witness::Reenacting acting(successor.witness, principal_of(kOperator), {},
-                                   state.witness.date());
+  const AuditContext::Reenacting acting(successor.audit, principal_of(kOperator), {},
+                                        state.audit.date());
   // No limit refuses a hold, as none ends a cordon.
   const std::uint32_t limit = std::exchange(successor.limits.max_leases, kUnlimited);
   for (const Cordon& hold : holds.cordons) hold_name(hold, successor);

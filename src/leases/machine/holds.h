@@ -1,6 +1,6 @@
 #pragma once
 
-#include "leases/tail.h"
+#include "leases/tails/tail.h"
 
 namespace tidelock::leases {
 

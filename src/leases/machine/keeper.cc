@@ -32,13 +32,13 @@ bool is_kept_by(ClientId client, const Claim& lease) {
     const bool has_failed = visits[i].joins && !join(who, visits[i], claim_of(i));
     report_.outcomes[i] = has_failed ? kJoinFailed : kPassedOver;
   }
-  bool has_places = false;
+  bool has_waiters = false;
   for (std::size_t i = 0; i < visits.size(); ++i) {
-    has_places = has_places || visits[i].hears;
+    has_waiters = has_waiters || visits[i].hears;
     if (!visits[i].renews || report_.outcomes[i] == kJoinFailed) continue;
     if (renew(who, claim_of(i), checks_names)) report_.outcomes[i] = kKept;
   }
-  if (has_places) hear_from(who, visits);
+  if (has_waiters) hear_from(who, visits);
   return report_.view(visits.size());
 }
 
@@ -86,31 +86,32 @@ bool Keeper::renew(const Keeping& who, const Claim* lease, bool checks_names) {
 
 void Keeper::hear_from(const Keeping& who, std::span<const SeatVisit> visits) {
   using enum SeatReport::Outcome;
-  const auto each_line = [&](auto use) {
+  const auto each_queue = [&](auto use) {
     for (std::size_t i = 0; i < visits.size(); ++i) {
       const Claim* guess = found_[i].guess;
-      if (visits[i].hears && guess != nullptr && guess->name->line) use(*guess->name->line);
+      if (visits[i].hears && guess != nullptr && guess->name->wait_queue)
+        use(*guess->name->wait_queue);
     }
   };
-  each_line([](const Line& line) { prefetch_row(&line); });
-  each_line([](const Line& line) { line.prefetch(); });
+  each_queue([](const WaitQueue& wait_queue) { prefetch_row(&wait_queue); });
+  each_queue([](const WaitQueue& wait_queue) { wait_queue.prefetch(); });
 
-  lines_.begin_request();
-  const bool counts_line =  // That is slow.
-      who.names_one_place && pause_among(claims_.lone_waiters()) < kLongestWaitersPause;
+  wait_queues_.begin_request();
+  const bool counts_queue =  // That is slow.
+      who.names_one_waiter && pause_among(claims_.lone_waiters()) < kLongestWaitersPause;
   for (std::size_t i = 0; i < visits.size(); ++i) {
     if (!visits[i].hears || report_.outcomes[i] == kJoinFailed) continue;
-    // Not the guess, since hearing from one place can remove other claims.
-    const Claim* place = claims_.by_token().find(visits[i].token, found_[i].hash);
-    if (place == nullptr || place->granted() || place->expired(now_)) continue;
-    if (!who.policy->allows(right_to_keep(*place, claims_), place->name->text)) continue;
-    if (place->reserved()) claims_.reservations().note_key(place->token, who.key);
-    report_.outcomes[i] = lines_.keep(*place, who.last_pause) ? kCalled : kKept;
-    if (counts_line) {
-      report_.pause =
-          place->name->line->ahead_of(place->token, now_, place->reserved()) * kTimePerWaiter;
+    // Not the guess, since hearing from one waiter can remove other claims.
+    const Claim* waiter = claims_.by_token().find(visits[i].token, found_[i].hash);
+    if (waiter == nullptr || waiter->granted() || waiter->expired(now_)) continue;
+    if (!who.policy->allows(right_to_keep(*waiter, claims_), waiter->name->text)) continue;
+    if (waiter->reserved()) claims_.reservations().note_key(waiter->token, who.key);
+    report_.outcomes[i] = wait_queues_.keep(*waiter, who.last_pause) ? kCalled : kKept;
+    if (counts_queue) {
+      report_.pause = waiter->name->wait_queue->ahead_of(waiter->token, now_, waiter->reserved()) *
+                      kTimePerWaiter;
     }
-    report_.needed_until = std::max(report_.needed_until, place->end());
+    report_.needed_until = std::max(report_.needed_until, waiter->end());
   }
 }
 

@@ -5,8 +5,8 @@
 #include <span>
 #include <utility>
 
-#include "leases/machine/lines.h"
 #include "leases/machine/seating.h"
+#include "leases/machine/wait_queues.h"
 #include "leases/tables/claim_table.h"
 
 namespace tidelock::leases {
@@ -16,16 +16,16 @@ struct Keeping {
   ClientId client;
   nopaxos::Credential key;  // It must be in force.
   const Policy* policy = nullptr;
-  Millis last_pause{};           // That the service asked of this group.
-  bool names_one_place = false;  // In all lanes.
+  Millis last_pause{};            // That the service asked of this group.
+  bool names_one_waiter = false;  // In all lanes.
 };
 
 // The rules of KeepAlive, in one lane. It moves each lease's own deadline, as a Renew does, so no
 // other rule knows of seats. See journal/keep-alives.md.
 class Keeper {
  public:
-  Keeper(ClaimTable& claims, Lines& lines, const Now& now)
-      : claims_(claims), lines_(lines), now_(now) {}
+  Keeper(ClaimTable& claims, WaitQueues& wait_queues, const Now& now)
+      : claims_(claims), wait_queues_(wait_queues), now_(now) {}
 
   // Gives a view of a SeatReport, which lasts until the next call.
   ByteView visit(const Keeping& who, std::span<const SeatVisit> visits);
@@ -45,7 +45,7 @@ class Keeper {
   void hear_from(const Keeping& who, std::span<const SeatVisit> visits);
 
   ClaimTable& claims_;
-  Lines& lines_;
+  WaitQueues& wait_queues_;
   const Now& now_;
   std::size_t renewed_ = 0;
   std::array<Found, kSeats + kMaxJoins> found_;  // For each visit.

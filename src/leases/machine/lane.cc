@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
-#include "leases/encode_result.h"
+#include "leases/operations/encode_result.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {
@@ -20,18 +20,18 @@ constexpr std::size_t kExpiriesPerToken = 2;  // So dead rows cannot pile up.
 ByteView Lane::run(const OpenTask& task) {
   now = task.now;
   out_ = task.out;
-  witness.set_date(task.date);
+  audit.set_date(task.date);
   repeated_.clear();
   const auto paced = [&](Duration beat) {
     const Stride stride{task.before, now};
     return number_ == kHomeLane ? stride.beats(beat) : stride.beats(kSideLanes * beat);
   };
-  const bool time_left = lines.answer_alarms(kAlarmStepsPerBatch + paced(kAlarmBeat));
+  const bool time_left = wait_queues.answer_alarms(kAlarmStepsPerBatch + paced(kAlarmBeat));
   const std::size_t expiries =
-      lines.version() == nopaxos::kVersion1 ? paced(kVersion1ExpiryBeat) : paced(kExpiryBeat);
+      wait_queues.version() == nopaxos::kVersion1 ? paced(kVersion1ExpiryBeat) : paced(kExpiryBeat);
   // Each request can leave one more run of rows to be searched in vain.
-  lines.sweep(kExpiriesPerToken + (time_left ? expiries : 0),
-              1 + task.requests + paced(kSearchBeat));
+  wait_queues.sweep(kExpiriesPerToken + (time_left ? expiries : 0),
+                    1 + task.requests + paced(kSearchBeat));
   if (number_ == kHomeLane) registrar.work_on_gangs(kGangStepsPerBatch + paced(kGangBeat));
   count_tokens_from(registrar.revision());
   issued_ = 0;
@@ -51,7 +51,7 @@ ByteView Lane::run(const ReadTask& task) {
   if (const auto* get = std::get_if<Get>(&request)) {
     encode_answer(*get, claims, now, reply_);
   } else if (const auto* inspect = std::get_if<Inspect>(&request)) {
-    encode_answer(*inspect, claims, witness, now, reply_);
+    encode_answer(*inspect, claims, audit, now, reply_);
   } else {
     encode_result(read(std::get<Validate>(request), claims, now), reply_);
   }
@@ -62,16 +62,16 @@ ByteView Lane::run(const ReadTask& task) {
 ByteView Lane::run(CloseTask /*task*/) {
   count_tokens_from(registrar.revision());
   // More claims go than come, however many steps each takes, or the high rows would never be swept.
-  lines.sweep(kExpiriesPerToken * issued_, issued_, issued_ + (issued_ + 3) / 4);
+  wait_queues.sweep(kExpiriesPerToken * issued_, issued_, issued_ + (issued_ + 3) / 4);
   // Seats that were renewed leave their rows to be searched in vain too.
   if (const std::size_t renewed = keeper_.take_renewed(); renewed > 0) {
-    lines.sweep(kExpiriesPerToken, (renewed + ExpiryIndex::kRun - 1) / ExpiryIndex::kRun);
+    wait_queues.sweep(kExpiriesPerToken, (renewed + ExpiryIndex::kRun - 1) / ExpiryIndex::kRun);
   }
   out_ = nullptr;
   return take_notices();
 }
 
-ByteView Lane::run(PatrolTask task) {
+ByteView Lane::run(GcTask task) {
   registrar.skip_reservations_of_ended_keys(task.steps);
   return take_notices();
 }
@@ -80,10 +80,10 @@ ByteView Lane::take_notices() {
   repeated_.clear();
   reply_.clear();
   wire::put(reply_, claims.waiters());
-  for (const auto& [connection, notice] : lines.wakeups()) {
+  for (const auto& [connection, notice] : wait_queues.wakeups()) {
     wire::put(reply_, SentNotice{connection, wire::encode(notice)});
   }
-  lines.wakeups().clear();
+  wait_queues.wakeups().clear();
   return reply_;
 }
 
@@ -118,7 +118,7 @@ void Lane::look_ahead(TaskQueue& tasks) {
       [&](const SeatTask& seats) {
         if (seats.visits.size() > kFewSeats) return;
         for (const SeatVisit& visit : seats.visits)
-          lookahead_.note(number_, visit.token, visit.hears ? Need::kLine : Need::kDeadline);
+          lookahead_.note(number_, visit.token, visit.hears ? Need::kWaitQueue : Need::kDeadline);
       },
       [&](const ReadTask& read) { lookahead_.note_name(number_, read.hash); },
       [&](const OpenTask& open) { burst_.add_line(open.out); },

@@ -4,11 +4,11 @@
 #include <cstddef>
 
 #include "leases/machine/keeper.h"
-#include "leases/machine/lines.h"
 #include "leases/machine/reads.h"
 #include "leases/machine/registrar.h"
 #include "leases/machine/repeated_reads.h"
 #include "leases/machine/task_queue.h"
+#include "leases/machine/wait_queues.h"
 #include "leases/tables/change_log.h"
 #include "leases/tables/claim_lookahead.h"
 
@@ -29,11 +29,11 @@ class alignas(kCacheLine) Lane {
   Lane(LaneNumber number, const ClaimTables& tables, const Commons& commons)
       : now(tables.time_of(number)),
         claims(tables[number]),
-        witness(commons.principals, commons.version),
-        changes(commons.history, witness, now, commons.version),
-        lines(commons.principals, claims, changes, witness, now, commons.limits.confirm_within,
-              commons.version),
-        registrar(commons.principals, witness, claims, changes, lines, now, commons.limits),
+        audit(commons.principals, commons.version),
+        changes(commons.history, audit, now, commons.version),
+        wait_queues(commons.principals, claims, changes, audit, now, commons.limits.confirm_within,
+                    commons.version),
+        registrar(commons.principals, audit, claims, changes, wait_queues, now, commons.limits),
         number_(number),
         lookahead_(tables, burst_) {}
 
@@ -43,7 +43,7 @@ class alignas(kCacheLine) Lane {
   ByteView run(const SeatTask& task);
   ByteView run(const ReadTask& task);
   ByteView run(CloseTask task);
-  ByteView run(PatrolTask task);
+  ByteView run(GcTask task);
   void run(TaskQueue& tasks, Outbox& outbox);
 
   // The next token that it issues is the one after this.
@@ -58,9 +58,9 @@ class alignas(kCacheLine) Lane {
 
   Now& now;  // It may be some slots behind the router's.
   ClaimTable& claims;
-  Witness witness;
+  AuditContext audit;
   ChangeLog changes;
-  Lines lines;
+  WaitQueues wait_queues;
   Registrar registrar;
 
  private:
@@ -74,7 +74,7 @@ class alignas(kCacheLine) Lane {
   ByteView apply(const WriteTask& task, const Holdings& elsewhere);
 
   LaneNumber number_;
-  Keeper keeper_{claims, lines, now};
+  Keeper keeper_{claims, wait_queues, now};
   RepeatedReads repeated_;
   Token counted_;
   std::size_t issued_ = 0;              // In this slot, up to that token.

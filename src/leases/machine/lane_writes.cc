@@ -5,10 +5,10 @@
 #include <cstring>
 #include <variant>
 
-#include "leases/encode_result.h"
+#include "leases/admission/validation.h"
 #include "leases/machine/lane.h"
 #include "leases/machine/rights.h"
-#include "leases/validation.h"
+#include "leases/operations/encode_result.h"
 #include "wire/nib.h"
 
 namespace tidelock::leases {
@@ -92,7 +92,7 @@ ByteView Lane::renew(const WriteTask& task) {
   }
   const Applicant who = applicant_of(task, elsewhere);
   if (!registrar.has_room_for_one(who)) return {};
-  const Witness::Acting acting(witness, who.principal(), task.host);
+  const AuditContext::Acting acting(audit, who.principal(), task.host);
   const Granted granted{registrar.grant_unused(who, write), write.ttl};
   short_reply_[0] = kGrantedTag;
   return {short_reply_.data(), wire::put_in_place(&short_reply_[1], granted)};
@@ -101,8 +101,8 @@ ByteView Lane::renew(const WriteTask& task) {
 [[gnu::noinline, gnu::flatten]] ByteView Lane::release(const WriteTask& task) {
   const Claim* lease = find_held(task);
   if (lease == nullptr) return {};
-  const Witness::Acting acting(witness, principal_of(task.caller.credential), task.host);
-  lines.begin_request();
+  const AuditContext::Acting acting(audit, principal_of(task.caller.credential), task.host);
+  wait_queues.begin_request();
   registrar.release_live(*lease);
   return {&kReleasedTag, 1};
 }
@@ -111,7 +111,7 @@ ByteView Lane::renew(const WriteTask& task) {
   repeated_.clear();
   const Request request = Write{.operation = in_full(task.operation)};
   const Applicant who = applicant_of(task, elsewhere);
-  const Witness::Acting acting(witness, who.principal(), task.host);
+  const AuditContext::Acting acting(audit, who.principal(), task.host);
   const std::optional<Failed> denial = find_denial(*task.account, request, claims);
   encode_result(denial ? *denial : registrar.apply(who, std::get<Write>(request).operation),
                 reply_);

@@ -10,8 +10,8 @@
 namespace tidelock::leases {
 
 inline constexpr Duration kAlarmBeat =
-    3200ns;  // Two steps for each of 12,000 waiters, in four ticks.
-inline constexpr Duration kPatrolBeat = 32us;    // Round a million clients in half a minute.
+    3200ns;                                // Two steps for each of 12,000 waiters, in four ticks.
+inline constexpr Duration kGcBeat = 32us;  // Round a million clients in half a minute.
 inline constexpr Duration kExpiryBeat = 1250ns;  // A million in 1.25 s, for a fifth of a core.
 inline constexpr Duration kVersion1ExpiryBeat = 50us;
 inline constexpr Duration kSearchBeat =

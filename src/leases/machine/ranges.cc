@@ -8,11 +8,11 @@
 #include <span>
 
 #include "base/overloaded.h"
-#include "leases/encode_result.h"
-#include "leases/events.h"
+#include "leases/admission/validation.h"
 #include "leases/machine/lease_machine.h"
 #include "leases/machine/reads.h"
-#include "leases/validation.h"
+#include "leases/operations/encode_result.h"
+#include "leases/operations/events.h"
 
 namespace tidelock::leases {
 namespace {
@@ -83,12 +83,12 @@ class NameScan {
         name.holders, [&](const Claim* holder) { return !holder->expired(now); });
     HolderRecord record{.name = name.text};
     if (oldest != name.holders.end() && remaining(**oldest, state_.claims, now) > 0ms) {
-      record = record_of(**oldest, actor_of(**oldest, state_.claims, state_.witness));
+      record = record_of(**oldest, actor_of(**oldest, state_.claims, state_.audit));
       record.revoked = state_.claims.is_revoked(**oldest);
       record.remaining = remaining(**oldest, state_.claims, now);
       record.holder_count = static_cast<std::uint32_t>(name.live_holders(now));
     }
-    if (name.line) record.waiter_count = static_cast<std::uint32_t>(name.line->size());
+    if (name.wait_queue) record.waiter_count = static_cast<std::uint32_t>(name.wait_queue->size());
     if (const Claim* cordon = name.cordon()) record.cordon = cordon->value.view();
     const bool in_use = record.holder_count + record.waiter_count > 0 || record.cordon;
     if (in_use && !add(name.text, record)) return false;
@@ -114,7 +114,7 @@ class NameScan {
       set_holders_position(position_, name.text, claim.token);
       if (is_beyond(position_)) break;
       if (position_ > range_.after &&
-          !add(position_, record_of(claim, state_.witness.describe(claim))))
+          !add(position_, record_of(claim, state_.audit.describe(claim))))
         return false;
     }
     return true;

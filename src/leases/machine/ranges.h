@@ -2,7 +2,7 @@
 #pragma once
 
 #include "leases/machine/state.h"
-#include "leases/streams.h"
+#include "leases/streams/streams.h"
 
 namespace tidelock::leases {
 

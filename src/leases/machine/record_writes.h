@@ -1,7 +1,7 @@
 // All that joins the record store to the leases: the counter of tokens, and conditions.
 #pragma once
 
-#include "leases/relay.h"
+#include "leases/operations/relay.h"
 
 namespace tidelock::leases {
 

@@ -2,8 +2,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "leases/failures.h"
 #include "leases/machine/registrar.h"
+#include "leases/operations/failures.h"
 
 namespace tidelock::leases {
 
@@ -51,7 +51,7 @@ Result Registrar::adopt(const Applicant& who, const Adopt& request) {
   next.stage = Stage::kAdopted;
   if (old->provenance.has_gang()) move_gang(*old, old->token, next.owner, Stage::kHeld);
   claims_.rewrite(*old, [&](ClaimState& lease) { lease = std::move(next); });
-  claims_.set_provenance(*old, witness_.provenance(), old->provenance.has_gang());
+  claims_.set_provenance(*old, audit_.provenance(), old->provenance.has_gang());
   history_.record(Change::Kind::kGranted, *old, old->token);
   return adopted;
 }
@@ -62,7 +62,7 @@ Result Registrar::await_deadline(const Claim& old, ClaimState ticket) {
   ticket.stage = Stage::kAdopting;
   ticket.client = {};
   if (old.held()) {
-    lines_.prompt(old);
+    wait_queues_.prompt(old);
     ticket.token = reissue(old, ticket, Stage::kAdopting);
   } else {
     ticket.owner = old.owner;  // This makes no change, and moves no gang.

@@ -2,10 +2,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "leases/failures.h"
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
 #include "leases/machine/reads.h"
 #include "leases/machine/registrar.h"
+#include "leases/operations/failures.h"
 
 namespace tidelock::leases {
 namespace {
@@ -48,14 +48,14 @@ Result Registrar::gang_step(const Applicant& who, const GangStep& request) {
     if (cancels) gangs_.end(*gang, GangEnding::kLapsed);
   }
   // Members have their lease's host, since a gateway's steps do not say for whom they are sent.
-  const Witness::Acting acting(witness_, lease->owner, lease->provenance.host());
+  const AuditContext::Acting acting(audit_, lease->owner, lease->provenance.host());
   if (const auto* add = std::get_if<GangStep::Add>(&request.step)) return add_members(*gang, *add);
   if (now_.in_doubt() && !cancels) press_on_names(*gang, last_heard);
   if (cancels) return advance_gang(*gang);
   Result state = confirm_gang(*gang);
   // A gang's notices go to whoever has confirmed it last, which may be a retry's connection.
-  if (const Claim* place = is_waiting(state) ? lines_.resting_place_of(*gang) : nullptr)
-    claims_.set_connection(*place, who.caller.connection);
+  if (const Claim* waiter = is_waiting(state) ? wait_queues_.resting_waiter_of(*gang) : nullptr)
+    claims_.set_connection(*waiter, who.caller.connection);
   return state;
 }
 
@@ -69,7 +69,7 @@ Result Registrar::begin_gang(const Applicant& who, const Claim& lease, const Gan
   }
   const bool waits = wait > 0ms;
   if (auto failure = lack_of_room(who, size)) return *failure;
-  if (auto failure = waits ? lack_of_places(who, size, /*is_gang=*/true) : std::nullopt)
+  if (auto failure = waits ? lack_of_room_for_waiters(who, size, /*is_gang=*/true) : std::nullopt)
     return *failure;
   if (old != nullptr) gangs_.remove(*old);
   claims_.set_provenance(lease, lease.provenance, /*has_gang=*/true);
@@ -92,7 +92,8 @@ Result Registrar::begin_gang(const Applicant& who, const Claim& lease, const Gan
 Result Registrar::begin_again(const Applicant& who, const Gang& gang, Millis wait) {
   if (!gang.is_pending() || version_ < nopaxos::kVersion3) return advance_gang(gang);
   const bool begins_wait = wait > 0ms && !gang.waits;
-  if (auto failure = begins_wait ? lack_of_places(who, gang.size, /*is_gang=*/true) : std::nullopt)
+  if (auto failure =
+          begins_wait ? lack_of_room_for_waiters(who, gang.size, /*is_gang=*/true) : std::nullopt)
     return *failure;
   gangs_.change(gang, [&](Gang& retried) {
     retried.caller = who.client;
@@ -104,12 +105,12 @@ Result Registrar::begin_again(const Applicant& who, const Gang& gang, Millis wai
   return advance_gang(gang);
 }
 
-std::optional<Failed> Registrar::lack_of_places(const Applicant& who, std::size_t places,
-                                                bool is_gang) const {
-  if (version_ < nopaxos::kVersion3) return lack_of_places_in_version_2(who, places, is_gang);
+std::optional<Failed> Registrar::lack_of_room_for_waiters(const Applicant& who, std::size_t count,
+                                                          bool is_gang) const {
+  if (version_ < nopaxos::kVersion3) return lack_of_room_in_version_2(who, count, is_gang);
   const Holdings held = holdings_of(who);
-  if (held.all_waiters + places > limits_.max_waiters) return full("waiters", limits_.max_waiters);
-  if (held.waiters + places > who.quota.waiters) return over_quota("waiters", who.quota.waiters);
+  if (held.all_waiters + count > limits_.max_waiters) return full("waiters", limits_.max_waiters);
+  if (held.waiters + count > who.quota.waiters) return over_quota("waiters", who.quota.waiters);
   return std::nullopt;
 }
 
@@ -133,8 +134,8 @@ Result Registrar::add_members(const Gang& gang, const GangStep::Add& add) {
     return advance_gang(gang);
   }
   for (const Bytes& name : gangs_.names().from(gang.id, add.first)) {
-    lines_.challenge(name, kExclusive);
-    if (!gang.is_over()) join_line(gang, *claims_.find(gang.lease), name);
+    wait_queues_.challenge(name, kExclusive);
+    if (!gang.is_over()) join_queue(gang, *claims_.find(gang.lease), name);
   }
   if (gang.named == gang.size && !gang.is_over()) gangs_.end_work(gang, GangStage::kWaiting);
   return advance_gang(gang);
@@ -206,9 +207,9 @@ void Registrar::grant_members(const Gang& gang, GangCause::Kind cause) {
 }
 
 GangCause Registrar::present_cause() const {
-  return {.principal = witness_.principal(),
-          .host = Bytes(witness_.host()),
-          .date = witness_.date(),
+  return {.principal = audit_.principal(),
+          .host = Bytes(audit_.host()),
+          .date = audit_.date(),
           .token = revision_,
           .revision = history_.newest()};
 }

@@ -1,8 +1,8 @@
 // The part of Registrar that a scheduler needs: values that change, cordons and conditions.
 // See journal/cordons-and-preemption.md.
-#include "leases/failures.h"
 #include "leases/machine/reads.h"
 #include "leases/machine/registrar.h"
+#include "leases/operations/failures.h"
 
 namespace tidelock::leases {
 namespace {
@@ -37,7 +37,7 @@ Result Registrar::cordon(const Applicant& who, const Cordon& request) {
   issue(cordoned,
         {.owner = who.principal(), .connection = who.caller.connection, .value = request.reason},
         Stage::kCordon, kCordonsDeadline - now_);
-  if (cordoned.line->called_member() != nullptr) lines_.settle(cordoned);
+  if (cordoned.wait_queue->called_member() != nullptr) wait_queues_.settle(cordoned);
   return CordonState{true, holders};
 }
 
@@ -48,18 +48,18 @@ Result Registrar::uncordon(const Uncordon& request) {
   if (cordon == nullptr) return result;
   history_.record(Change::Kind::kReleased, *cordon, cordon->token);
   claims_.remove(*cordon);
-  lines_.settle(*name);
+  wait_queues_.settle(*name);
   return result;
 }
 
-// A token never becomes current again, so a place that depends on it could only delay others.
+// A token never becomes current again, so a waiter that depends on it could only delay others.
 std::optional<Failed> Registrar::refuse_unless(const Applicant& who, const Condition& condition,
                                                const Operation& operation) {
   if (read(Validate{condition.name, condition.token}, *who.conditions_lane, now_).current)
     return std::nullopt;
   if (const auto* confirm = std::get_if<Confirm>(&operation)) {
-    const Claim* place = find_live(confirm->place);
-    if (place != nullptr && !place->granted()) release({confirm->place});
+    const Claim* waiter = find_live(confirm->waiter);
+    if (waiter != nullptr && !waiter->granted()) release({confirm->waiter});
   }
   return not_held(condition);
 }

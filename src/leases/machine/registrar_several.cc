@@ -5,8 +5,8 @@
 #include <numeric>
 #include <utility>
 
-#include "leases/failures.h"
 #include "leases/machine/registrar.h"
+#include "leases/operations/failures.h"
 
 namespace tidelock::leases {
 
@@ -43,7 +43,7 @@ Result Registrar::acquire_some(const Applicant& who, const AcquireSome& request,
       return name == nullptr || name->admits(terms.limit);
     };
     if (std::cmp_less(std::ranges::count_if(order, has_room), wanted)) {
-      for (const std::size_t i : order) lane_of(i).lines_.challenge(names[i], terms.limit);
+      for (const std::size_t i : order) lane_of(i).wait_queues_.challenge(names[i], terms.limit);
     }
     if (wanted < names.size()) std::ranges::stable_partition(order, has_room);
   }
@@ -53,7 +53,8 @@ Result Registrar::acquire_some(const Applicant& who, const AcquireSome& request,
   std::size_t spare = names.size() - wanted;
   for (const auto* next = order.begin(); chosen.size() < wanted; ++next) {
     Registrar& lane = lane_of(*next);
-    const Lines::Obstacle obstacle = lane.lines_.obstacle(names[*next], who.client, terms.limit);
+    const WaitQueues::Obstacle obstacle =
+        lane.wait_queues_.obstacle(names[*next], who.client, terms.limit);
     if (obstacle.name == nullptr) {
       chosen.push_back(*next);
       if (!obstacle.skipped) ++added;
@@ -69,7 +70,7 @@ Result Registrar::acquire_some(const Applicant& who, const AcquireSome& request,
     const std::size_t i = chosen[won];
     granted.tokens[i] = grant(i, [&] {
       Registrar& lane = lane_of(i);
-      return lane.issue(lane.lines_.enter(names[i], who.client),
+      return lane.issue(lane.wait_queues_.enter(names[i], who.client),
                         draft(who, request.secrets[won], terms), Stage::kHeld, terms.ttl);
     });
   }

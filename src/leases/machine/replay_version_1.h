@@ -4,9 +4,9 @@
 
 #include <variant>
 
+#include "leases/admission/validation.h"
 #include "leases/machine/state.h"
-#include "leases/validation.h"
-#include "leases/versions.h"
+#include "leases/operations/versions.h"
 
 namespace tidelock::leases {
 

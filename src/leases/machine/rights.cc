@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
 
 namespace tidelock::leases {
 namespace {
@@ -78,10 +78,10 @@ struct Guard {
     return {};
   }
   Denial operator()(const Confirm& confirm) const {
-    const Claim* place = claims.find(confirm.place.token);
-    const bool preempts = place != nullptr && place->secret == confirm.place.secret &&
-                          !place->granted() && right_to_keep(*place, claims) == Right::kAdmin;
-    return preempts ? need(Right::kAdmin, place->name->text) : need_to_use(confirm.place);
+    const Claim* waiter = claims.find(confirm.waiter.token);
+    const bool preempts = waiter != nullptr && waiter->secret == confirm.waiter.secret &&
+                          !waiter->granted() && right_to_keep(*waiter, claims) == Right::kAdmin;
+    return preempts ? need(Right::kAdmin, waiter->name->text) : need_to_use(confirm.waiter);
   }
   Denial operator()(const Renew& renew) const { return need_to_use(renew.lease); }
   Denial operator()(const Release& release) const { return need_to_use(release.handle); }
@@ -96,7 +96,7 @@ struct Guard {
     return need_to_use(step.lease);
   }
   Denial operator()(const Revoke& revoke) const { return need(Right::kAdmin, revoke.name); }
-  Denial operator()(const ClearLine& clear) const { return need(Right::kAdmin, clear.name); }
+  Denial operator()(const ClearWaitQueue& clear) const { return need(Right::kAdmin, clear.name); }
   Denial operator()(const HandOff& hand_off) const { return need_to_use(hand_off.lease); }
   Denial operator()(const Adopt& adopt) const { return need_to_use(adopt.handle); }
   Denial operator()(const SetValue& set) const { return need_to_use(set.lease); }
@@ -121,8 +121,8 @@ struct Guard {
 
 }  // namespace
 
-Right right_to_keep(const Claim& place, const ClaimTable& claims) {
-  return place.reserved() && claims.version() >= nopaxos::kVersion3 ? Right::kAdmin : Right::kHold;
+Right right_to_keep(const Claim& waiter, const ClaimTable& claims) {
+  return waiter.reserved() && claims.version() >= nopaxos::kVersion3 ? Right::kAdmin : Right::kHold;
 }
 
 std::optional<Failed> find_denial(const Account& account, const Request& request,

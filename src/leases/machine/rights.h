@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "leases/tables/claim_table.h"
 #include "leases/tables/principal_table.h"
 
@@ -13,7 +13,7 @@ namespace tidelock::leases {
 [[nodiscard]] std::optional<Failed> find_denial(const Account& account, const Request& request,
                                                 const ClaimTable& claims);
 
-// It takes the same right to keep a place in line as to get it.
-[[nodiscard]] Right right_to_keep(const Claim& place, const ClaimTable& claims);
+// It takes the same right to stay in a wait queue as to join it.
+[[nodiscard]] Right right_to_keep(const Claim& waiter, const ClaimTable& claims);
 
 }  // namespace tidelock::leases

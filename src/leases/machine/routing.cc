@@ -1,8 +1,8 @@
 #include "leases/machine/routing.h"
 
 #include "base/overloaded.h"
-#include "leases/gang_names.h"
-#include "leases/relay.h"
+#include "leases/admission/gang_names.h"
+#include "leases/operations/relay.h"
 
 namespace tidelock::leases {
 namespace {
@@ -10,7 +10,7 @@ namespace {
 LaneNumber lane_of_subject(const auto& asked, const ClaimTables& tables) {
   if constexpr (requires { asked.name; }) return tables.lane_of(ByteView(asked.name));
   if constexpr (requires { asked.lease.token; }) return tables.lane_of(asked.lease.token);
-  if constexpr (requires { asked.place.token; }) return tables.lane_of(asked.place.token);
+  if constexpr (requires { asked.waiter.token; }) return tables.lane_of(asked.waiter.token);
   if constexpr (requires { asked.ticket.token; }) return tables.lane_of(asked.ticket.token);
   if constexpr (requires { asked.handle.token; }) return tables.lane_of(asked.handle.token);
   if constexpr (requires { asked.handle->token; }) {

@@ -1,7 +1,7 @@
 // Which lane a request belongs to, when it is not a ShortWrite. The lanes must be at rest.
 #pragma once
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "leases/tables/claim_tables.h"
 
 namespace tidelock::leases {

@@ -44,13 +44,13 @@ bool begin_keep_alive(SeatGroup& group, const KeepAlive& request, std::vector<Se
     secrets[seat] = handle.secret.value;
   }
 
-  int named_places = 0;
+  int named_waiters = 0;
   for (std::size_t first = 0; first < size; first += kSeatsPerWord) {
     const std::uint64_t joins = joined[first / kSeatsPerWord];
     const std::uint64_t leases = seats_in(request.leases, first, size);
-    const std::uint64_t places = seats_in(request.places, first, size);
-    if (places != 0) named_places += std::has_single_bit(places) ? 1 : 2;
-    for (std::uint64_t left = joins | leases | places; left != 0; left &= left - 1) {
+    const std::uint64_t waiters = seats_in(request.waiters, first, size);
+    if (waiters != 0) named_waiters += std::has_single_bit(waiters) ? 1 : 2;
+    for (std::uint64_t left = joins | leases | waiters; left != 0; left &= left - 1) {
       const std::uint64_t bit = left & -left;
       const auto seat = static_cast<Seat>(first + std::countr_zero(left));
       visits.push_back({.token = group.seats[seat],
@@ -58,10 +58,10 @@ bool begin_keep_alive(SeatGroup& group, const KeepAlive& request, std::vector<Se
                         .seat = seat,
                         .joins = (joins & bit) != 0,
                         .renews = (leases & bit) != 0,
-                        .hears = (places & bit) != 0});
+                        .hears = (waiters & bit) != 0});
     }
   }
-  return named_places == 1;
+  return named_waiters == 1;
 }
 
 Millis take_report(SeatGroup& group, std::span<const SeatVisit> visits, ByteView report) {

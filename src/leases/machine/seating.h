@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "leases/tables/group_table.h"
 
 namespace tidelock::leases {
@@ -38,7 +38,7 @@ struct SeatReport {
 };
 
 // These three come in order, for a valid request that the group has admitted. The first adds the
-// visits, in the order of their seats, and says whether the request names exactly one place.
+// visits, in the order of their seats, and says whether the request names exactly one waiter.
 bool begin_keep_alive(SeatGroup& group, const KeepAlive& request, std::vector<SeatVisit>& visits);
 // Returns the pause that the lane asks for.
 Millis take_report(SeatGroup& group, std::span<const SeatVisit> visits, ByteView report);
@@ -47,9 +47,9 @@ using KeptAliveReply = std::array<char, 128>;
 ByteView finish_keep_alive(SeatGroup& group, Millis pause, std::size_t waiters,
                            KeptAliveReply& out);
 
-// A waiter that no notice can reach, as after a failover, learns of its turn from a keep-alive. So
-// it sends two in a turn. It sends fewer if it is far back in line, or if waiters are many, and
-// its turn is then longer.
+// A waiter that no notice can reach, as after a failover, learns of its offer from a keep-alive. So
+// it sends two in an offer. It sends fewer if it is far back in the wait queue, or if waiters are
+// many, and its offer is then longer.
 [[nodiscard]] inline Millis pause_among(std::size_t waiters) {
   constexpr std::size_t kWaitersPerMillisecond = 10;
   return Millis(waiters / kWaitersPerMillisecond);

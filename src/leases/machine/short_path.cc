@@ -4,9 +4,9 @@
 #include <concepts>
 #include <variant>
 
+#include "leases/admission/validation.h"
 #include "leases/machine/dispatcher.h"
 #include "leases/machine/state.h"
-#include "leases/validation.h"
 
 namespace tidelock::leases {
 namespace {

@@ -44,7 +44,7 @@ SavedLanes lanes_of(State& state) {
                    state.lanes.home().changes.newest()};
   for (LaneNumber side = 1; side < kLanes; ++side) {
     Lane& lane = state.lanes[side];
-    saved.sides[side - 1] = {lane.claims.rows().shape(), lane.witness.state().tally};
+    saved.sides[side - 1] = {lane.claims.rows().shape(), lane.audit.state().tally};
   }
   return saved;
 }
@@ -110,8 +110,8 @@ void save(Bytes& out, State& state) {
     wire::put(out, state.history.marks());
   }
   if (state.config.version >= nopaxos::kVersion2) {
-    wire::put(out, RecordKind::kWitness);
-    wire::put(out, state.witness.state());
+    wire::put(out, RecordKind::kAuditContext);
+    wire::put(out, state.audit.state());
   }
   state.each_side_table([&]<class Side>(Side& side) {
     if (side.rows().shape().end == 0) return true;
@@ -411,7 +411,7 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   if (kind == RecordKind::kRivalTimes) return read_rival_times(in);
   if (kind == RecordKind::kReceiptShapes) return read_receipt_shapes(in);
   if (kind == RecordKind::kGroupShape) return read_group_shape(in);
-  if (kind == RecordKind::kWitness) return read_witness(in);
+  if (kind == RecordKind::kAuditContext) return read_audit_context(in);
   if (kind == RecordKind::kSideShape) return read_side_shape(in);
   if (kind == RecordKind::kRecordStore) {  // A skim keeps these, for a successor.
     return state_.config.version >= nopaxos::kVersion4 && state_.records.restore(in);
@@ -481,7 +481,7 @@ bool SnapshotReader::read_lanes(wire::Cursor& in) {
   state_.lanes.spread(saved.spread_after, saved.homes_newest);
   state_.lanes.spare_tokens() = spare;
   for (LaneNumber side = 1; side < kLanes; ++side) {
-    state_.lanes[side].witness.state().tally = saved.sides[side - 1].tally;
+    state_.lanes[side].audit.state().tally = saved.sides[side - 1].tally;
     if (!begin_lane(side, saved.sides[side - 1].claims)) return false;
   }
   return true;
@@ -559,8 +559,8 @@ bool SnapshotReader::read_bound(Position run, wire::Cursor& in) {
   return true;
 }
 
-bool SnapshotReader::read_witness(wire::Cursor& in) {
-  wire::get(in, state_.witness.state());
+bool SnapshotReader::read_audit_context(wire::Cursor& in) {
+  wire::get(in, state_.audit.state());
   return in.ok() && state_.config.version >= nopaxos::kVersion2;
 }
 
@@ -601,7 +601,7 @@ bool SnapshotReader::read_claim(RecordKind kind, Position position, wire::Cursor
   skimmed_tokens_.push_back(saved.state.token);
   Skimmed& seen = state_.skimmed;
   ++(saved.state.granted() ? seen.leases : seen.waiters);
-  seen.longest_ttl = std::max(seen.longest_ttl, saved.state.longest_belief(state_.clock.now));
+  seen.longest_ttl = std::max(seen.longest_ttl, saved.state.longest_validity(state_.clock.now));
   if (saved.state.stage == Stage::kCordon) seen.cordons.emplace_back(saved.name, saved.state);
   return true;
 }

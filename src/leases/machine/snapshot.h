@@ -115,7 +115,7 @@ class SnapshotReader {
   template <class Row>
   bool read_receipt_row(Position position, wire::Cursor& in);
   bool read_bound(Position run, wire::Cursor& in);
-  bool read_witness(wire::Cursor& in);
+  bool read_audit_context(wire::Cursor& in);
   bool read_side_shape(wire::Cursor& in);
   bool read_side_row(Position position, wire::Cursor& in);
   bool read_claim(RecordKind kind, Position position, wire::Cursor& in);

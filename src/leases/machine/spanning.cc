@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "leases/encode_result.h"
+#include "leases/operations/encode_result.h"
 
 namespace tidelock::leases {
 
@@ -25,12 +25,12 @@ ByteView SpanningTask::run(const Lanes& lanes, const Holdings& elsewhere, Bytes&
   lane_of(0).begin_request(*logged);
   for (std::size_t member = 0; member < tokens.size(); ++member) {
     lane_of(member).forget_reads();
-    lane_of(member).lines.begin_request();
+    lane_of(member).wait_queues.begin_request();
   }
   const Applicant who{logged->caller, client, account->policy.quota, elsewhere};
   const auto grant = [&](std::size_t member, absl::FunctionRef<Token()> issue) {
     Lane& lane = lane_of(member);
-    const Witness::Acting acting(lane.witness, who.principal(), host);
+    const AuditContext::Acting acting(lane.audit, who.principal(), host);
     lane.count_tokens_from({tokens[member].value - 1});
     return issue();
   };

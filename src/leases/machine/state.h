@@ -9,6 +9,7 @@
 #include "leases/machine/lanes.h"
 #include "leases/records/record_store.h"
 #include "leases/tables/action_log.h"
+#include "leases/tables/audit_context.h"
 #include "leases/tables/claim_tables.h"
 #include "leases/tables/client_table.h"
 #include "leases/tables/group_table.h"
@@ -16,7 +17,6 @@
 #include "leases/tables/lookahead.h"
 #include "leases/tables/principal_table.h"
 #include "leases/tables/receipt_table.h"
-#include "leases/tables/witness.h"
 
 namespace tidelock::leases {
 
@@ -70,7 +70,7 @@ struct State {
   Skimmed skimmed;
   LeaseClock clock;
   ClientTable clients{clock.now, limits, past_limits, config.version};
-  // The lanes' threads read these two, which must share no line with what the router writes.
+  // The lanes' threads read these two, which must share no cache line with what the router writes.
   alignas(kCacheLine) ClaimTables tables{config.version};
   alignas(kCacheLine) PrincipalTable principals{clients, tables, clock.now, config.version};
   alignas(kCacheLine) GroupTable groups{clients, tables, clock.now.horizon, limits};
@@ -83,7 +83,7 @@ struct State {
 
   // The home lane's. It has all gangs, reservations and cordons, the date and the newest token.
   ClaimTable& claims = tables.home();
-  Witness& witness = lanes.home().witness;
+  AuditContext& audit = lanes.home().audit;
   Registrar& registrar = lanes.home().registrar;
 };
 

@@ -48,7 +48,7 @@ struct ReadTask {
 
 // Each of these two gives the number of the lane's waiters, and then its Notices since the last.
 struct CloseTask {};  // Ends a slot, with the sweep that its requests have paid for.
-struct PatrolTask {   // Follows that, in the home lane.
+struct GcTask {       // Follows that, in the home lane.
   std::size_t steps = 0;
 };
 

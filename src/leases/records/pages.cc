@@ -4,7 +4,7 @@
 #include <array>
 #include <bit>
 
-#include "leases/failures.h"
+#include "leases/operations/failures.h"
 
 namespace tidelock::leases {
 namespace {

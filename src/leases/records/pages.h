@@ -1,7 +1,7 @@
 // The reads of one space. Each gives one slice of a page: see RecordRead.
 #pragma once
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "leases/records/space_index.h"
 
 namespace tidelock::leases {

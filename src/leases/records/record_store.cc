@@ -7,7 +7,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
-#include "leases/failures.h"
+#include "leases/operations/failures.h"
 #include "leases/records/pages.h"
 
 namespace tidelock::leases {

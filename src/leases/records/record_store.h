@@ -12,7 +12,7 @@
 
 #include "leases/containers/table.h"
 #include "leases/lease_clock.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "leases/records/part_table.h"
 #include "leases/records/space_index.h"
 #include "leases/records/undo_log.h"
@@ -45,7 +45,9 @@ class RecordStore {
   }
 
   // Before each slot's writes. See UndoLog.
-  void begin_slot(std::uint64_t slot, std::uint64_t saved) { undo_.begin_slot(slot, saved); }
+  void begin_slot(std::uint64_t slot, std::uint64_t committed) {
+    undo_.begin_slot(slot, committed);
+  }
   // Fills an empty store with the records that another had at the end of `slot`, though later
   // writes may have been lost. All get `revision`, which must be above every earlier one, so stale
   // guards and watches fail. Every anchor ends, with its records.

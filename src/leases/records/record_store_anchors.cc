@@ -1,7 +1,7 @@
 // Anchors: their grants, their renewals and their ends. See journal/anchors.md.
 #include <algorithm>
 
-#include "leases/failures.h"
+#include "leases/operations/failures.h"
 #include "leases/records/record_store.h"
 
 namespace tidelock::leases {

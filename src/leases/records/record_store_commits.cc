@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "leases/record_validation.h"
+#include "leases/admission/record_validation.h"
 #include "leases/records/record_store.h"
 
 namespace tidelock::leases {

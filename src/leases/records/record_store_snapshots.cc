@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "leases/admission/record_validation.h"
 #include "leases/containers/dismantle.h"
-#include "leases/record_validation.h"
 #include "leases/records/record_store.h"
 
 namespace tidelock::leases {

@@ -5,21 +5,22 @@
 namespace tidelock::leases {
 
 UndoLog::Step& UndoLog::step() {
-  if (steps_.empty() || steps_.back().slot != unsaved_slot_) steps_.push_back({unsaved_slot_});
+  if (steps_.empty() || steps_.back().slot != uncommitted_slot_)
+    steps_.push_back({uncommitted_slot_});
   return steps_.back();
 }
 
 void UndoLog::note_change(RecordRevision revision) {
-  if (unsaved_slot_ != 0 && !step().first_change) step().first_change = revision;
+  if (uncommitted_slot_ != 0 && !step().first_change) step().first_change = revision;
 }
 
 void UndoLog::note_space(ByteView name, const SpaceRow* before) {
-  if (unsaved_slot_ == 0) return;
+  if (uncommitted_slot_ == 0) return;
   step().spaces.try_emplace(Bytes(name), before != nullptr ? std::optional(*before) : std::nullopt);
 }
 
 void UndoLog::note_removal(ByteView space, const PartRow& part) {
-  if (unsaved_slot_ == 0) return;
+  if (uncommitted_slot_ == 0) return;
   step().parts.push_back(
       {Bytes(space), RecordWrite::Stage{part.upload, part.index, Bytes(part.bytes.view())}});
 }

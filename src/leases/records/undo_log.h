@@ -1,4 +1,4 @@
-// What the records were before the slots that are not yet saved. See
+// What the records were before the slots that are not yet committed. See
 // journal/bugs/a-refused-commit-stayed-applied.md.
 #pragma once
 
@@ -12,7 +12,7 @@
 
 namespace tidelock::leases {
 
-// A leader executes a slot before it is saved, and `accept-loss` must not keep its changes. The
+// A leader executes a slot before it is committed, and `accept-loss` must not keep its changes. The
 // history has most of what they replaced; this has the rest. It is no part of the replicated state,
 // and stays empty on a follower.
 class UndoLog {
@@ -32,10 +32,10 @@ class UndoLog {
     std::vector<RecordWrite> parts;                            // That have been removed since.
   };
 
-  // What is noted from now on belongs to `slot`. It forgets the slots up to `saved`.
-  void begin_slot(std::uint64_t slot, std::uint64_t saved) {
-    unsaved_slot_ = slot > saved ? slot : 0;
-    while (!steps_.empty() && steps_.front().slot <= saved) steps_.pop_front();
+  // What is noted from now on belongs to `slot`. It forgets the slots up to `committed`.
+  void begin_slot(std::uint64_t slot, std::uint64_t committed) {
+    uncommitted_slot_ = slot > committed ? slot : 0;
+    while (!steps_.empty() && steps_.front().slot <= committed) steps_.pop_front();
   }
 
   // Call each of these before the change.
@@ -59,7 +59,7 @@ class UndoLog {
 
   Step& step();
 
-  std::uint64_t unsaved_slot_ = 0;  // The present slot, or zero if that is saved.
+  std::uint64_t uncommitted_slot_ = 0;  // The present slot, or zero if that is committed.
   std::deque<Step> steps_;
 };
 

@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <string_view>
 
-#include "leases/actor.h"
 #include "leases/containers/side_table.h"
 #include "leases/containers/table.h"
+#include "leases/operations/actor.h"
 #include "protocol/cluster_config.h"
 
 namespace tidelock::leases {

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "leases/events.h"
+#include "leases/operations/events.h"
 #include "wire/nib.h"
 
 namespace tidelock::leases {
@@ -13,7 +13,7 @@ namespace tidelock::leases {
   const ByteView value = kind <= Change::Kind::kTransferred ? claim.value.view() : ByteView();
   ChangeRecord record{{{}, kind, claim.name->text, claim.token, replaces, value},
                       claim.stage == Stage::kCordon ? kCordonsLimit : claim.limit,
-                      witness_.note_change(kind, claim, replaces)};
+                      audit_.note_change(kind, claim, replaces)};
   const bool expires = kind == Change::Kind::kExpired && claim.held() && !claim.in_gang();
   if ((expires || (preempting_ && kind == Change::Kind::kRevoked)) &&
       version_ >= nopaxos::kVersion4) {

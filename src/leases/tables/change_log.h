@@ -2,9 +2,9 @@
 
 #include <optional>
 
+#include "leases/tables/audit_context.h"
 #include "leases/tables/history.h"
 #include "leases/tables/outbox.h"
-#include "leases/tables/witness.h"
 
 namespace tidelock::leases {
 
@@ -12,11 +12,11 @@ namespace tidelock::leases {
 // waits for the earlier changes of other lanes.
 class ChangeLog {
  public:
-  ChangeLog(History& history, Witness& witness, const LeaseTime& now,
+  ChangeLog(History& history, AuditContext& audit, const LeaseTime& now,
             const nopaxos::ClusterVersion& version)
-      : history_(history), witness_(witness), now_(now), version_(version) {}
+      : history_(history), audit_(audit), now_(now), version_(version) {}
 
-  // Does nothing for a place in line.
+  // Does nothing for a waiter.
   void record(Change::Kind kind, const Claim& claim, Token replaces = {});
   void set_preempting(bool preempting) { preempting_ = preempting; }  // For the revocations.
   void divert_to(Outbox* outbox) { outbox_ = outbox; }                // Null ends that.
@@ -30,7 +30,7 @@ class ChangeLog {
   void record(const ExplainedChange& change);
 
   History& history_;
-  Witness& witness_;
+  AuditContext& audit_;
   const LeaseTime& now_;
   const nopaxos::ClusterVersion& version_;
   bool preempting_ = false;

@@ -17,7 +17,7 @@
 #include "leases/containers/inline_bytes.h"
 #include "leases/containers/packed_host.h"
 #include "leases/lease_clock.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "leases/tables/challenge.h"
 #include "protocol/batch.h"
 
@@ -25,13 +25,13 @@ namespace tidelock::leases {
 
 enum class Stage : std::uint8_t {
   kWaiting,
-  kCalled,  // Its turn has come, and the name is kept for it until it confirms or the turn ends.
+  kCalled,  // Its offer has come, and the name is kept for it until it confirms or the offer ends.
   kHeld,
   kInTransfer,
   kHandedOff,
   kAdopting,  // A ticket that cannot be used or released before `active_until`.
   kAdopted,   // As kHeld, but its token may still be in the seats of its earlier holders.
-  kCordon,    // Never expires, has no handle, and is in the name's Line, not among its holders.
+  kCordon,  // Never expires, has no handle, and is in the name's WaitQueue, not among its holders.
   kLast = kCordon
 };
 
@@ -50,31 +50,31 @@ struct ClaimState {
   Token token;
   Secret secret;
   Stage stage = Stage::kHeld;
-  bool revoked = false;  // In a place in line, see reserved().
+  bool revoked = false;  // In a waiter, see reserved().
   std::uint16_t limit = kExclusive;
   PrincipalId owner = 0;
   // The sweep has yet to tell the watchers that it is revoked. From cluster version 2 on, this also
   // marks an expired claim that the sweep has found, and put off.
   bool unrecorded = false;
   Millis ttl{};
-  LeaseTime deadline;  // For a place in line, the end of its wait.
-  // The next three are only for a place in line. From `active_until` on the line skips the place,
-  // until its waiter sends a Confirm. For a called waiter that moment is the end of its turn.
+  LeaseTime deadline;  // For a waiter, the end of its wait.
+  // The next three are only for a waiter. From `active_until` on the wait queue skips the waiter,
+  // until it sends a Confirm. For a called waiter that moment is the end of its offer.
   LeaseTime active_until;
   LeaseTime alarm;  // When to remind a called waiter, or to try the first waiter again.
   nopaxos::ConnectionId connection;  // For its notices.
   ClientId client;                   // Whose request made it. A ticket is nobody's.
   InlineBytes<24> value;
 
-  // Whether it is a lease or a ticket, and not a place in line.
+  // Whether it is a lease or a ticket, and not a waiter.
   [[nodiscard]] bool granted() const { return stage >= Stage::kHeld; }
   [[nodiscard]] bool held() const { return stage == Stage::kHeld || stage == Stage::kAdopted; }
   [[nodiscard]] bool is_ticket() const {
     return stage == Stage::kInTransfer || stage == Stage::kAdopting;
   }
-  [[nodiscard]] bool reserved() const { return revoked; }  // Whether this place is a Preempt's.
+  [[nodiscard]] bool reserved() const { return revoked; }  // Whether this waiter is a Preempt's.
   [[nodiscard]] LeaseTime end() const {
-    return granted() ? deadline : std::min(deadline, active_until + kSkippedPlaceLasts);
+    return granted() ? deadline : std::min(deadline, active_until + kSkippedWaiterLasts);
   }
   [[nodiscard]] bool in_gang() const { return deadline == kMembersDeadline; }
   // Doubt prolongs no wait, but it excuses a waiter's silence as it does a holder's.
@@ -83,7 +83,7 @@ struct ClaimState {
   }
   [[nodiscard]] Challenge challenge() const { return Challenge(alarm); }  // Of a lease or ticket.
   // How long its holder may yet believe in it. A renewal may have asked for more than its TTL.
-  [[nodiscard]] Millis longest_belief(const Now& now) const {
+  [[nodiscard]] Millis longest_validity(const Now& now) const {
     if (!granted() || expired(now) || stage == Stage::kCordon || in_gang()) return {};
     return std::max(ttl, std::chrono::floor<Millis>(deadline - now));
   }

@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/short_bytes.h"
+#include "leases/admission/validation.h"
 #include "leases/containers/parallel.h"
-#include "leases/validation.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {
@@ -55,7 +55,7 @@ bool belongs_in(LaneNumber lane, const SavedClaim& saved) {
           (claim.granted() || !claim.reserved()));
 }
 
-bool is_in_line(const ClaimState& claim) {
+bool is_queued(const ClaimState& claim) {
   return !claim.granted() || claim.stage == Stage::kCordon;
 }
 
@@ -149,7 +149,7 @@ ClaimLoader::Part ClaimLoader::load_part(std::span<const Record> records) {
     wire::Cursor in(record.bytes);
     if (!saved.read(record.kind, in, revision_) || !in.rest().empty()) return {.malformed = true};
     if (!belongs_in(lane_, saved)) return {.malformed = true};
-    if (is_in_line(saved.state) || saved.state.unrecorded) {
+    if (is_queued(saved.state) || saved.state.unrecorded) {
       part.unusual.push_back(&record);
       continue;
     }
@@ -200,12 +200,12 @@ bool ClaimLoader::count(const Part& part) {
     SavedClaim saved;
     if (wire::Cursor in(record->bytes); !saved.read(record->kind, in, revision_)) return false;
     const auto& [host, second, has_gang] = saved.from;
-    if (is_in_line(saved.state)) {
+    if (is_queued(saved.state)) {
       table_.names_.discard(table_.names_.numbered(record->number));
-      places_.push_back({record->position,
-                         saved.name,
-                         std::move(saved.state),
-                         {hosts_.pack(host), second, has_gang}});
+      waiters_.push_back({record->position,
+                          saved.name,
+                          std::move(saved.state),
+                          {hosts_.pack(host), second, has_gang}});
     } else {
       table_.count(put_holder(*record, saved, hosts_.pack(host)));
     }
@@ -228,23 +228,23 @@ bool ClaimLoader::finish() {
     names.discard(*copy);
   }
   names.order_all();
-  for (; !places_.empty(); places_.pop_front()) {
-    if (!add_place(places_.front())) return false;
+  for (; !waiters_.empty(); waiters_.pop_front()) {
+    if (!add_waiter(waiters_.front())) return false;
   }
   return table_.rows_.finish_restore();
 }
 
-bool ClaimLoader::add_place(Place& place) {
-  ClaimState& state = place.state;
-  Name& name = table_.names_.find_or_add(place.name);
-  if (table_.find(state.token) != nullptr || table_.find_place(name, state.client) != nullptr)
+bool ClaimLoader::add_waiter(Waiter& waiter) {
+  ClaimState& state = waiter.state;
+  Name& name = table_.names_.find_or_add(waiter.name);
+  if (table_.find(state.token) != nullptr || table_.find_waiter(name, state.client) != nullptr)
     return false;
   if (name.cordon() != nullptr ? state.stage == Stage::kCordon
                                : state.stage == Stage::kCalled && !name.admits(state.limit)) {
     return false;
   }
-  table_.index(table_.rows_.fill(place.position, [&] {
-    return Claim{std::move(state), &name, std::move(place.provenance)};
+  table_.index(table_.rows_.fill(waiter.position, [&] {
+    return Claim{std::move(state), &name, std::move(waiter.provenance)};
   }));
   return true;
 }

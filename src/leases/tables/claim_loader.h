@@ -57,7 +57,7 @@ class ClaimLoader {
     std::uint32_t number = 0;  // Of its name. For now each holder has one of its own.
     RecordKind kind = RecordKind::kClaim;
   };
-  struct Place {
+  struct Waiter {
     Position position = 0;
     InlineBytes<32> name;
     ClaimState state;
@@ -69,13 +69,13 @@ class ClaimLoader {
   void allocate(std::span<const Record> records);
   const Claim& put_holder(const Record& record, SavedClaim& saved, PackedHost host);
   [[nodiscard]] bool count(const Part& part);
-  [[nodiscard]] bool add_place(Place& place);
+  [[nodiscard]] bool add_waiter(Waiter& waiter);
 
   ClaimTable& table_;
   HostPacker& hosts_;
   const Token revision_;
   std::vector<Record> loading_;
-  std::deque<Place> places_;  // With the cordons, until finish().
+  std::deque<Waiter> waiters_;  // With the cordons, until finish().
   alignas(kCacheLine) std::array<std::mutex, 64> chunk_locks_;
   alignas(kCacheLine) std::vector<Record> noted_;
   std::uint32_t records_ = 0;

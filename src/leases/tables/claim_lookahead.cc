@@ -45,8 +45,8 @@ void ClaimLookahead::fetch_second_links() {
   keys_.names.clear();
   each_claim(Need::kName,
              [&](const Claim* claim, LaneNumber) { burst_.add_row(named_.emplace_back(claim)); });
-  each_claim(Need::kLine,
-             [&](const Claim* claim, LaneNumber) { burst_.add_row(places_.emplace_back(claim)); });
+  each_claim(Need::kWaitQueue,
+             [&](const Claim* claim, LaneNumber) { burst_.add_row(waiters_.emplace_back(claim)); });
   each_claim(Need::kDeadline, [&](const Claim* claim, LaneNumber) { burst_.add_line(claim); });
   for (const auto& [operation, table] : keys_.operations)
     operation->likely_lease = table->by_token().guess_present(operation->hash);
@@ -73,8 +73,8 @@ void ClaimLookahead::fetch_third_links() {
     table->prefetch_to_remove(*claim, burst_);
     claim->value.prefetch(burst_);
   }
-  std::erase_if(places_, [](const Claim* claim) { return claim->granted(); });
-  for (const Claim* place : places_) burst_.add_row(place->name);
+  std::erase_if(waiters_, [](const Claim* claim) { return claim->granted(); });
+  for (const Claim* waiter : waiters_) burst_.add_row(waiter->name);
   burst_.issue();
 }
 
@@ -85,11 +85,11 @@ void ClaimLookahead::fetch_last_links() {
     if (!name->holders.empty()) name->holders.front()->value.prefetch(burst_);
   }
   burst_.issue();
-  for (const Claim* place : places_) prefetch_row(place->name->line.get());
-  for (const Claim* place : places_) place->name->line->prefetch();
+  for (const Claim* waiter : waiters_) prefetch_row(waiter->name->wait_queue.get());
+  for (const Claim* waiter : waiters_) waiter->name->wait_queue->prefetch();
   named_.clear();
   ended_.clear();
-  places_.clear();
+  waiters_.clear();
   names_.clear();
 }
 

@@ -21,10 +21,10 @@ inline constexpr std::size_t kFewSeats = 16;
 class ClaimLookahead {
  public:
   enum class Need : std::uint8_t {
-    kDeadline,  // The claim's first cache line is enough.
-    kName,      // It is needed whole, with its name.
-    kEnd,       // The same, and it may take its name with it.
-    kLine,      // It is a place, and needed with its line.
+    kDeadline,   // The claim's first cache line is enough.
+    kName,       // It is needed whole, with its name.
+    kEnd,        // The same, and it may take its name with it.
+    kWaitQueue,  // It is a waiter, and needed with its wait queue.
   };
 
   ClaimLookahead(const ClaimTables& tables, PrefetchBurst& burst)
@@ -83,7 +83,7 @@ class ClaimLookahead {
   } keys_;
   std::vector<const Claim*> named_;
   std::vector<Ended> ended_;
-  std::vector<const Claim*> places_;
+  std::vector<const Claim*> waiters_;
   std::vector<const Name*> names_;
   std::array<std::size_t, kLanes> added_{};
 };

@@ -34,7 +34,7 @@ class ClaimSaver {
   ExpiryIndex::Bounds bounds_;  // A 256th of the size of the claims, so simply copied.
   const std::size_t runs_;
   std::size_t bounds_saved_ = 0;
-  std::optional<BackgroundEncoder> encoder_;  // It has a thread, so it waits for its turn.
+  std::optional<BackgroundEncoder> encoder_;  // It has a thread, so it waits for its offer.
 };
 
 }  // namespace tidelock::leases

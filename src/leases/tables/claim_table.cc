@@ -5,8 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "leases/admission/validation.h"
 #include "leases/containers/snapshot_format.h"
-#include "leases/validation.h"
 #include "wire/nib.h"
 
 namespace tidelock::leases {
@@ -66,8 +66,8 @@ const Claim& ClaimTable::index(const Claim& claim) {
   filter_.add(claim.token);
   count(claim);
   if (claim.stage == Stage::kCordon) [[unlikely]] {
-    if (!name.line) name.line = std::make_unique<Line>();
-    name.line->set_cordon(&claim);
+    if (!name.wait_queue) name.wait_queue = std::make_unique<WaitQueue>();
+    name.wait_queue->set_cordon(&claim);
     return claim;
   }
   if (claim.granted()) {
@@ -76,10 +76,10 @@ const Claim& ClaimTable::index(const Claim& claim) {
   }
   if (claim.alarm != kNoAlarm) alarms_.emplace(std::pair(claim.alarm, claim.token), &claim);
   waiters_by_owner_.add(claim.owner);
-  if (claim.in_gang()) members_in_line_.add(claim.owner);
-  if (!name.line) name.line = std::make_unique<Line>();
-  name.line->insert(claim);
-  places_.insert(claim);
+  if (claim.in_gang()) members_queued_.add(claim.owner);
+  if (!name.wait_queue) name.wait_queue = std::make_unique<WaitQueue>();
+  name.wait_queue->insert(claim);
+  waiters_.insert(claim);
   return claim;
 }
 
@@ -116,17 +116,17 @@ void ClaimTable::remove(const Claim& claim) {
   }
   Name& name = *claim.name;
   if (claim.stage == Stage::kCordon) [[unlikely]] {
-    name.line->set_cordon(nullptr);
-    if (name.line->unused()) name.line.reset();
+    name.wait_queue->set_cordon(nullptr);
+    if (name.wait_queue->unused()) name.wait_queue.reset();
   } else if (claim.granted()) {
     name.holders.remove(claim);
   } else {
     if (claim.reserved()) reservations_.remove(claim.token);
-    places_.erase(claim);
-    name.line->erase(claim);
-    if (name.line->unused()) name.line.reset();
+    waiters_.erase(claim);
+    name.wait_queue->erase(claim);
+    if (name.wait_queue->unused()) name.wait_queue.reset();
     waiters_by_owner_.remove(claim.owner);
-    if (claim.in_gang()) members_in_line_.remove(claim.owner);
+    if (claim.in_gang()) members_queued_.remove(claim.owner);
     if (claim.alarm != kNoAlarm) alarms_.erase({claim.alarm, claim.token});
   }
   if (claim.unrecorded) unrecorded_.erase(Table<Claim>::position_of(claim));
@@ -138,7 +138,7 @@ void ClaimTable::remove(const Claim& claim) {
 }
 
 void ClaimTable::forget_if_unused(Name& name) {
-  if (name.holders.empty() && !name.line) names_.erase(name);
+  if (name.holders.empty() && !name.wait_queue) names_.erase(name);
 }
 
 void ClaimTable::extend(const Claim& claim, LeaseTime deadline) {
@@ -175,34 +175,35 @@ void ClaimTable::set_unrecorded(const Claim& claim, bool unrecorded) {
   if (sweep_time(claim) != LeaseTime::max()) expiries_.note(position, sweep_time(claim));
 }
 
-void ClaimTable::set_alarm(const Claim& place, LeaseTime alarm) {
-  if (alarm == place.alarm) return;
-  if (place.alarm != kNoAlarm) alarms_.erase({place.alarm, place.token});
-  rows_.edit(place).alarm = alarm;
-  if (place.alarm != kNoAlarm) alarms_.emplace(std::pair(place.alarm, place.token), &place);
+void ClaimTable::set_alarm(const Claim& waiter, LeaseTime alarm) {
+  if (alarm == waiter.alarm) return;
+  if (waiter.alarm != kNoAlarm) alarms_.erase({waiter.alarm, waiter.token});
+  rows_.edit(waiter).alarm = alarm;
+  if (waiter.alarm != kNoAlarm) alarms_.emplace(std::pair(waiter.alarm, waiter.token), &waiter);
 }
 
-void ClaimTable::move_in_line(const Claim& place, Stage stage, LeaseTime active_until) {
-  if (stage == place.stage && active_until == place.active_until) return;
-  if (place.in_gang() && stage != place.stage)
-    gangs_.note_turn(place.client, stage == Stage::kCalled);
-  const LeaseTime old_end = place.end();
-  place.name->line->erase(place);
-  Claim& moved = rows_.edit(place);
+void ClaimTable::move_in_queue(const Claim& waiter, Stage stage, LeaseTime active_until) {
+  if (stage == waiter.stage && active_until == waiter.active_until) return;
+  if (waiter.in_gang() && stage != waiter.stage)
+    gangs_.note_offer(waiter.client, stage == Stage::kCalled);
+  const LeaseTime old_end = waiter.end();
+  waiter.name->wait_queue->erase(waiter);
+  Claim& moved = rows_.edit(waiter);
   moved.stage = stage;
   moved.active_until = active_until;
-  place.name->line->insert(place);
-  if (place.end() < old_end) expiries_.note(Table<Claim>::position_of(place), place.end());
+  waiter.name->wait_queue->insert(waiter);
+  if (waiter.end() < old_end) expiries_.note(Table<Claim>::position_of(waiter), waiter.end());
 }
 
-bool ClaimTable::awaits_victim(const Claim& place) const {
-  const Reservation* reservation = place.reserved() ? reservations_.find(place.token) : nullptr;
+bool ClaimTable::awaits_victim(const Claim& waiter) const {
+  const Reservation* reservation = waiter.reserved() ? reservations_.find(waiter.token) : nullptr;
   if (reservation == nullptr) return false;
   const std::optional<Token> named = reservation->victim;
-  const Claim* victim = named && named != kNoNewVictim ? find(*named) : place.name->holders.front();
-  if (victim == nullptr || victim->name != place.name || !victim->granted()) return false;
+  const Claim* victim =
+      named && named != kNoNewVictim ? find(*named) : waiter.name->holders.front();
+  if (victim == nullptr || victim->name != waiter.name || !victim->granted()) return false;
   // An expired holder was not revoked, but until it is removed it can hide some that were.
-  return victim->token < place.token && (victim->revoked || !named);
+  return victim->token < waiter.token && (victim->revoked || !named);
 }
 
 bool ClaimTable::is_due(Alarms::const_iterator alarm) const {
@@ -223,20 +224,20 @@ const Claim* ClaimTable::ringing() const {
 
 // As in Lookahead, each link of the chain is fetched for all the alarms before the next link.
 void ClaimTable::prefetch_ringing() const {
-  absl::InlinedVector<const Claim*, kAlarmsPrefetched> places;
-  for (auto next = next_alarm(); is_due(next) && places.size() < kAlarmsPrefetched; ++next) {
-    prefetch_row(places.emplace_back(next->second));
+  absl::InlinedVector<const Claim*, kAlarmsPrefetched> waiters;
+  for (auto next = next_alarm(); is_due(next) && waiters.size() < kAlarmsPrefetched; ++next) {
+    prefetch_row(waiters.emplace_back(next->second));
   }
-  for (const Claim* place : places) prefetch_row(place->name);
-  for (const Claim* place : places) {
-    prefetch_row(place->name->line.get());
-    place->name->text.prefetch();
-    if (!place->name->holders.empty()) prefetch_row(place->name->holders.front());
+  for (const Claim* waiter : waiters) prefetch_row(waiter->name);
+  for (const Claim* waiter : waiters) {
+    prefetch_row(waiter->name->wait_queue.get());
+    waiter->name->text.prefetch();
+    if (!waiter->name->holders.empty()) prefetch_row(waiter->name->holders.front());
   }
   PrefetchBurst burst;
-  for (const Claim* place : places) {
-    place->name->line->prefetch();
-    if (const Claim* holder = place->name->holders.front())
+  for (const Claim* waiter : waiters) {
+    waiter->name->wait_queue->prefetch();
+    if (const Claim* holder = waiter->name->holders.front())
       by_token_.prefetch(holder->token, burst);
   }
   burst.issue();

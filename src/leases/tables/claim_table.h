@@ -41,7 +41,7 @@ class ClaimTable {
       : version_(version),
         now_(now),
         by_token_(shared_among),
-        places_(shared_among),
+        waiters_(shared_among),
         names_(shared_among) {}
 
   const Claim& add(Name& name, ClaimState&& state, Provenance&& provenance = {});
@@ -62,21 +62,21 @@ class ClaimTable {
     rows_.edit(claim).provenance = {from.host(), from.second(), has_gang};
   }
   void set_unrecorded(const Claim& claim, bool unrecorded);
-  void set_connection(const Claim& place, nopaxos::ConnectionId connection) {
-    if (place.connection != connection) rows_.edit(place).connection = connection;
+  void set_connection(const Claim& waiter, nopaxos::ConnectionId connection) {
+    if (waiter.connection != connection) rows_.edit(waiter).connection = connection;
   }
-  void set_alarm(const Claim& place, LeaseTime alarm);
-  void move_in_line(const Claim& place, Stage stage, LeaseTime active_until);
+  void set_alarm(const Claim& waiter, LeaseTime alarm);
+  void move_in_queue(const Claim& waiter, Stage stage, LeaseTime active_until);
 
   [[nodiscard]] const Claim* find(Token token) const { return by_token_.find(token); }
   // From now on may_have() knows of the tokens above this one. The table must have none yet.
   void filter_tokens_after(Token token) { filter_ = TokenFilter(token); }
   [[nodiscard]] bool may_have(Token token) const { return filter_.may_have(token); }
-  [[nodiscard]] const Claim* find_place(const Name& name, ClientId client) const {
-    return places_.find({&name, client});
+  [[nodiscard]] const Claim* find_waiter(const Name& name, ClientId client) const {
+    return waiters_.find({&name, client});
   }
-  // Whether this place is a preemptor's, and a holder that it revoked is still there.
-  [[nodiscard]] bool awaits_victim(const Claim& place) const;
+  // Whether this waiter is a preemptor's, and a holder that it revoked is still there.
+  [[nodiscard]] bool awaits_victim(const Claim& waiter) const;
   // The lease or ticket whose deadline `claim` has: its gang's, or else itself. Null if that is
   // gone.
   [[nodiscard]] const Claim* governor_of(const Claim& claim) const {
@@ -108,7 +108,7 @@ class ClaimTable {
     rows_.prefetch_way_to(Table<Claim>::position_of(claim), burst);
   }
 
-  // The place in line with the earliest alarm, if that is due.
+  // The waiter with the earliest alarm, if that is due.
   [[nodiscard]] const Claim* ringing() const;
   // Starts to load what the next kAlarmsPrefetched alarms will need, if they are due.
   static constexpr std::size_t kAlarmsPrefetched = 16;
@@ -125,12 +125,12 @@ class ClaimTable {
   [[nodiscard]] std::size_t waiters() const { return waiters_by_owner_.total(); }
   // Those that send keep-alives, which gangs' members do not. Earlier versions count them too.
   [[nodiscard]] std::size_t lone_waiters() const {
-    return waiters() - (version_ >= nopaxos::kVersion4 ? members_in_line_.total() : 0);
+    return waiters() - (version_ >= nopaxos::kVersion4 ? members_queued_.total() : 0);
   }
   [[nodiscard]] const OverdueTally& overdue() const { return overdue_; }
   [[nodiscard]] const Usage& by_owner() const { return by_owner_; }
   [[nodiscard]] const Usage& waiters_by_owner() const { return waiters_by_owner_; }
-  [[nodiscard]] const Usage& members_in_line() const { return members_in_line_; }
+  [[nodiscard]] const Usage& members_queued() const { return members_queued_; }
   // How many members of that gang have a claim of that principal's.
   [[nodiscard]] std::uint32_t members_owned(ClientId gang, PrincipalId owner) const;
   [[nodiscard]] GangTable& gangs() { return gangs_; }
@@ -146,7 +146,7 @@ class ClaimTable {
     // Rows and names go side by side, as a restore will want memory for both.
     const bool rows_gone = rows_.dismantle();
     const bool names_gone = names_.dismantle();
-    return gangs_.dismantle() && by_token_.dismantle() && places_.dismantle() &&
+    return gangs_.dismantle() && by_token_.dismantle() && waiters_.dismantle() &&
            reservations_.dismantle() && dismantle_tree(alarms_) && dismantle_tree(members_owned_) &&
            rows_gone && names_gone;
   }
@@ -185,7 +185,7 @@ class ClaimTable {
   const Now& now_;
   Table<Claim> rows_;
   HashIndex<Token, const Claim, &Claim::token> by_token_;
-  HashIndex<Party, const Claim, &party_of> places_;
+  HashIndex<Party, const Claim, &party_of> waiters_;
   NameIndex names_;
   GangTable gangs_{version_};
   Alarms alarms_;
@@ -199,7 +199,7 @@ class ClaimTable {
   OverdueTally overdue_;
   Usage by_owner_;
   Usage waiters_by_owner_;
-  Usage members_in_line_;
+  Usage members_queued_;
   absl::btree_map<std::pair<ClientId, PrincipalId>, int> members_owned_;
 };
 

@@ -40,7 +40,7 @@ void ClaimTables::call_home(ByteView name) {
     side.remove(claim);
   };
   for (const Claim* holder : std::vector(from->holders.begin(), from->holders.end())) move(*holder);
-  while (from->line) move(*from->line->longest_silent());
+  while (from->wait_queue) move(*from->wait_queue->longest_silent());
   side.forget_if_unused(*from);
 }
 

@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "leases/containers/snapshot_format.h"
-#include "leases/encode_result.h"
-#include "leases/failures.h"
-#include "leases/relay.h"
+#include "leases/operations/encode_result.h"
+#include "leases/operations/failures.h"
+#include "leases/operations/relay.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {
@@ -130,7 +130,7 @@ ByteView ClientTable::run_once(const nopaxos::Caller& caller, const Quota* quota
     return no_place ? Result(*no_place) : execute();
   };
   if (!has_room(client, quota, write.number)) {
-    // A lease or a turn cannot wait until a whole stream has passed through the reserve.
+    // A lease or an offer cannot wait until a whole stream has passed through the reserve.
     if (is_far && (!renews_or_confirms(write.operation) ||
                    client.reserve.is_full_for_far(limits_.result_reserve_bytes))) {
       return too_many();
@@ -209,9 +209,10 @@ void ClientTable::prolong(Client& client, const nopaxos::Caller& caller) {
 
 ByteView ClientTable::refuse(const Result& failure) { return scratch_ = wire::encode(failure); }
 
-void ClientTable::patrol(std::size_t steps, absl::FunctionRef<bool(nopaxos::Credential)> in_force) {
+void ClientTable::collect_garbage(std::size_t steps,
+                                  absl::FunctionRef<bool(nopaxos::Credential)> in_force) {
   constexpr std::size_t kResultsPerStep = 16;
-  rows_.patrol(steps, [&](const Client& client) -> std::size_t {
+  rows_.collect_garbage(steps, [&](const Client& client) -> std::size_t {
     if (client.deadline <= now_) {
       const std::size_t extra_steps = 1 + client.unacknowledged().size() / kResultsPerStep;
       remove(client);

@@ -174,7 +174,7 @@ void GangTable::keep_promise(const Gang& gang) {
   if (gang.is_pending()) --unjoined_;
 }
 
-void GangTable::note_turn(ClientId id, bool has_come) {
+void GangTable::note_offer(ClientId id, bool has_come) {
   const Gang* gang = find(id);
   if (gang == nullptr) return;
   std::uint32_t& ready = rows_.edit(*gang).ready;

@@ -43,7 +43,7 @@ struct GangBasics {
   std::uint32_t size = 0;
   std::uint32_t named = 0;     // Members whose names have come.
   std::uint32_t promised = 0;  // Members with no claim of its owner's, which count even so.
-  std::uint32_t ready = 0;     // Members whose turn has come.
+  std::uint32_t ready = 0;     // Members whose offer has come.
   std::uint32_t next = 0;      // The member for the next step of work.
   std::uint64_t turn = 0;      // The round of its next work, or zero if it has none to do.
   LeaseTime wait_ends;
@@ -70,7 +70,8 @@ struct GangCause {
 
 // What cluster version 3 adds. A gang that has none of it is saved as at version 2.
 struct GangOrigins {
-  Token rank;  // Of its places in every line. Zero if it began at version 2 and has not joined.
+  Token
+      rank;  // Of its places in every wait queue. Zero if it began at version 2 and has not joined.
   ClientId caller;                // Of the latest Begin. Nobody else can cancel it.
   std::uint64_t visited = 0;      // How many steps of work it has had.
   std::vector<GangCause> causes;  // That some members have yet to follow, oldest first.
@@ -140,8 +141,8 @@ class GangTable {
   }
   // For `named`, `ready`, `next`, `blocker` and `rank`, which no index has.
   Gang& counts_of(const Gang& gang) { return rows_.edit(gang); }
-  void keep_promise(const Gang& gang);         // A member has got its claim.
-  void note_turn(ClientId id, bool has_come);  // Of one member.
+  void keep_promise(const Gang& gang);          // A member has got its claim.
+  void note_offer(ClientId id, bool has_come);  // Of one member.
 
   // Every member of this granted gang is to follow what the present request has done.
   void add_cause(const Gang& gang, GangCause::Kind kind);

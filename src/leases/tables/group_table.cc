@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "leases/containers/snapshot_format.h"
-#include "leases/failures.h"
+#include "leases/operations/failures.h"
 #include "wire/nib.h"
 
 namespace tidelock::leases {
@@ -58,24 +58,23 @@ std::variant<SeatGroup*, Result> GroupTable::open(PrincipalId owner, const Quota
 
 // Further groups are scarce, so one whose leases were all released does not wait for their
 // deadlines.
-void GroupTable::patrol(std::size_t steps, Settle settle) {
+void GroupTable::collect_garbage(std::size_t steps, Settle settle) {
   constexpr std::size_t kSeatsPerStep = 64;   // So it still passes rows faster than they come.
   constexpr std::size_t kFewestFetched = 16;  // A slot has only a few steps.
   const auto exists = [this](Token token) { return claims_.find(token) != nullptr; };
   const auto& clients = clients_.by_id();
-  if (steps > fetched_for_patrol_) {
-    fetched_for_patrol_ = std::max(steps, kFewestFetched);
+  if (steps > fetched_for_gc_) {
+    fetched_for_gc_ = std::max(steps, kFewestFetched);
     PrefetchBurst burst;
-    rows_.ahead_of_patrol(fetched_for_patrol_,
-                          [&](const SeatGroup& group) { clients.prefetch(group.client, burst); });
+    rows_.ahead_of_gc(fetched_for_gc_,
+                      [&](const SeatGroup& group) { clients.prefetch(group.client, burst); });
     burst.issue();
-    rows_.ahead_of_patrol(fetched_for_patrol_, [&](const SeatGroup& group) {
-      burst.add_line(clients.guess(group.client));
-    });
+    rows_.ahead_of_gc(fetched_for_gc_,
+                      [&](const SeatGroup& group) { burst.add_line(clients.guess(group.client)); });
     burst.issue();
   }
-  fetched_for_patrol_ -= steps;
-  rows_.patrol(steps, [&](const SeatGroup& group) -> std::size_t {
+  fetched_for_gc_ -= steps;
+  rows_.collect_garbage(steps, [&](const SeatGroup& group) -> std::size_t {
     if (group.is_unfinished()) settle();
     std::size_t searched = 0;
     if (clients_.contains(group.client)) {
@@ -95,8 +94,8 @@ void GroupTable::patrol(std::size_t steps, Settle settle) {
   });
 }
 
-// The patrol passes eight rows for each new one, so the groups of clients that are gone cannot come
-// to three times the others.
+// The garbage collector passes eight rows for each new one, so the groups of clients that are gone
+// cannot come to three times the others.
 std::size_t GroupTable::most_rows(const Limits& limits, const PastLimits& past) {
   const auto highest = [](std::uint32_t now, std::uint32_t before) -> std::size_t {
     return std::min(std::max(now, before), kHighestCountLimit);

@@ -63,7 +63,7 @@ class GroupTable {
 
   // Among the next `steps` rows, forgets the groups of clients that are gone, and the groups that
   // are no longer needed. But a client's first group lasts as long as the client.
-  void patrol(std::size_t steps, Settle settle);
+  void collect_garbage(std::size_t steps, Settle settle);
 
   [[nodiscard]] const auto& by_key() const { return by_key_; }  // For prefetching.
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
@@ -90,8 +90,8 @@ class GroupTable {
   const Limits& limits_;
   Table<SeatGroup> rows_;
   HashIndex<Key, const SeatGroup, &key_of> by_key_;
-  std::size_t fetched_for_patrol_ = 0;  // Rows whose clients are on their way to the cache.
-  Usage extra_;                         // The groups beyond each client's kOwnGroups.
+  std::size_t fetched_for_gc_ = 0;  // Rows whose clients are on their way to the cache.
+  Usage extra_;                     // The groups beyond each client's kOwnGroups.
 };
 
 }  // namespace tidelock::leases

@@ -10,7 +10,7 @@
 #include "base/prefetch.h"
 #include "base/short_bytes.h"
 #include "leases/containers/pool.h"
-#include "leases/events.h"
+#include "leases/operations/events.h"
 #include "wire/nib.h"
 
 namespace tidelock::leases {

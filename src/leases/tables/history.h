@@ -7,14 +7,14 @@
 #include <span>
 #include <vector>
 
-#include "leases/streams.h"
+#include "leases/streams/streams.h"
 #include "leases/tables/name.h"
 #include "protocol/cluster_config.h"
 
 namespace tidelock::leases {
 
 // The latest changes, for watchers. It knows nothing of them: each asks for what came after the
-// last revision that it saw. Like any read, that shows only what is saved.
+// last revision that it saw. Like any read, that shows only what is committed.
 //
 // Within its capacity it keeps the changes of the last kKeptFor, and at least the newest
 // kKeptAnyway.

@@ -5,7 +5,7 @@
 #include "base/overloaded.h"
 #include "base/prefetch.h"
 #include "base/short_bytes.h"
-#include "leases/relay.h"
+#include "leases/operations/relay.h"
 
 namespace tidelock::leases {
 
@@ -53,7 +53,7 @@ void Lookahead::note(const Operation& operation) {
   const auto cases = Overloaded{
       [&](const Renew& renew) { note(renew.lease.token, Need::kName); },
       [&](const Release& release) { note(release.handle.token, Need::kEnd); },
-      [&](const Confirm& confirm) { note(confirm.place.token, Need::kName); },
+      [&](const Confirm& confirm) { note(confirm.waiter.token, Need::kName); },
       [&](const SetValue& set) { note(set.lease.token, Need::kName); },
       [&](const Adopt& adopt) { note(adopt.handle.token, Need::kName); },
       [&](const Acquire& acquire) { note_name(acquire.name, /*is_acquired=*/true); },
@@ -162,7 +162,7 @@ void Lookahead::note_seats(const ShortWrite& write) {
     }
   };
   note_all(first_word(write.keep_alive->leases), Need::kDeadline);
-  note_all(first_word(write.keep_alive->places), Need::kLine);
+  note_all(first_word(write.keep_alive->waiters), Need::kWaitQueue);
 }
 
 }  // namespace tidelock::leases

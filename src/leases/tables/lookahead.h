@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "leases/tables/claim_lookahead.h"
 #include "leases/tables/client_table.h"
 #include "leases/tables/group_table.h"

@@ -54,9 +54,10 @@ bool Holders::leave_room(std::uint16_t limit, std::size_t others) const {
 }
 
 bool Name::admits(std::uint16_t limit) const {
-  if (!line) return holders.leave_room(limit);
+  if (!wait_queue) return holders.leave_room(limit);
   return cordon() == nullptr &&
-         holders.leave_room(std::min(limit, line->lowest_called_limit()), line->called());
+         holders.leave_room(std::min(limit, wait_queue->lowest_called_limit()),
+                            wait_queue->called());
 }
 
 bool Name::is_held_by(ClientId client) const {

@@ -12,7 +12,7 @@
 #include "leases/containers/hash_index.h"
 #include "leases/containers/sorted_bag.h"
 #include "leases/tables/claim.h"
-#include "leases/tables/line.h"
+#include "leases/tables/wait_queue.h"
 
 namespace tidelock::leases {
 
@@ -57,7 +57,7 @@ struct NameBucket;
 // A name that has claims.
 struct alignas(kCacheLine) Name {
   Holders holders;
-  std::unique_ptr<Line> line;  // Null if nobody waits, and there is no cordon.
+  std::unique_ptr<WaitQueue> wait_queue;  // Null if nobody waits, and there is no cordon.
   NameBucket* bucket = nullptr;
   ShortHash hash = 0;      // Of its text.
   std::uint8_t place = 0;  // In its bucket.
@@ -69,9 +69,9 @@ struct alignas(kCacheLine) Name {
   [[nodiscard]] bool is_held_by(ClientId client) const;
   [[nodiscard]] std::size_t live_holders(const Now& now) const;
   [[nodiscard]] const Claim* first_to_expire() const;  // Null if there is no holder.
-  [[nodiscard]] const Claim* cordon() const { return line ? line->cordon() : nullptr; }
+  [[nodiscard]] const Claim* cordon() const { return wait_queue ? wait_queue->cordon() : nullptr; }
   [[nodiscard]] const Claim* first_waiter(LeaseTime now) const {
-    return line ? line->first_active(now) : nullptr;
+    return wait_queue ? wait_queue->first_active(now) : nullptr;
   }
 };
 static_assert(sizeof(Name) == kCacheLine);

@@ -4,11 +4,11 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "leases/admission/validation.h"
 #include "leases/containers/snapshot_format.h"
-#include "leases/failures.h"
-#include "leases/policy_edit.h"
-#include "leases/principal_version.h"
-#include "leases/validation.h"
+#include "leases/operations/failures.h"
+#include "leases/operations/policy_edit.h"
+#include "leases/operations/principal_version.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {
@@ -269,7 +269,7 @@ const Account& PrincipalTable::index(const Account& account) {
 }
 
 // Its leases run to their deadlines, since their holders may go on believing until then. Its
-// waiters can no longer poll, so their places lapse, and the patrol evicts its clients.
+// waiters can no longer poll, so their places lapse, and the garbage collector evicts its clients.
 Result PrincipalTable::remove(const Account& account) {
   Result removed = describe(account);
   set_rival_time(account, kDefaultRivalTime);

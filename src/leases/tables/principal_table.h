@@ -8,7 +8,7 @@
 
 #include "leases/containers/table.h"
 #include "leases/lease_clock.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "leases/tables/claim_tables.h"
 #include "leases/tables/client_table.h"
 #include "protocol/cluster_config.h"

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "leases/failures.h"
-#include "leases/relay.h"
+#include "leases/operations/failures.h"
+#include "leases/operations/relay.h"
 #include "wire/codec.h"
 
 namespace tidelock::leases {
@@ -13,10 +13,11 @@ namespace {
 constexpr std::size_t kMaxForgottenRanges = 16;
 constexpr std::size_t kMaxRecordedResult = 1024;
 
-bool polls_or_leaves(const LeaseOperation& operation, Token place) {
-  if (const auto* confirm = std::get_if<Confirm>(&operation)) return confirm->place.token == place;
+bool polls_or_leaves(const LeaseOperation& operation, Token waiter) {
+  if (const auto* confirm = std::get_if<Confirm>(&operation))
+    return confirm->waiter.token == waiter;
   const auto* release = std::get_if<Release>(&operation);
-  return release != nullptr && release->handle.token == place;
+  return release != nullptr && release->handle.token == waiter;
 }
 
 bool is_pause(const Result& result) {
@@ -24,8 +25,8 @@ bool is_pause(const Result& result) {
   return failed != nullptr && is_quarantined(*failed);
 }
 
-// The request with which an acquire or a preemption joins its line again, for the `rest` of its
-// wait.
+// The request with which an acquire or a preemption joins its wait queue again, for the `rest` of
+// its wait.
 LeaseOperation second_joining(LeaseOperation operation, Millis rest) {
   if (auto* preempt = std::get_if<Preempt>(&operation)) {
     preempt->acquire.wait = rest;
@@ -92,17 +93,17 @@ Result ReceiptTable::run_once(PrincipalId owner, const Quota& quota, const Relay
   return go_on(*found, relay, execute);
 }
 
-// Only a call that waits, in line, for the cluster to begin granting or to commit, has a further
-// step.
+// Only a call that waits, in a wait queue, for the cluster to begin granting or to commit, has a
+// further step.
 Result ReceiptTable::go_on(const Receipt& receipt, const Relay& relay, Execute execute) {
   const Result latest = wire::decode<Result>(receipt.result).value_or(NotExecuted{});
   const bool asks_anew = wait_of(relay.operation) > 0ms;
   if (asks_anew && is_pause(latest)) return begin(receipt, relay, execute);
   if (std::holds_alternative<CommitDeferred>(latest)) return begin(receipt, relay, execute);
   if (const auto* queued = std::get_if<Queued>(&latest)) {
-    const bool is_out_of_line = may_join_again(receipt, queued->place);
+    const bool is_out_of_line = may_join_again(receipt, queued->waiter);
     if (asks_anew && is_out_of_line) return join_again(receipt, relay, execute);
-    if (polls_or_leaves(relay.operation, queued->place)) {
+    if (polls_or_leaves(relay.operation, queued->waiter)) {
       // A gateway of release 0.3.0 tells its caller that such a wait is over, so that must be
       // final.
       if (is_out_of_line && relay.key->salt == kNoSalt) return gone();
@@ -119,8 +120,8 @@ Result ReceiptTable::begin(const Receipt& receipt, const Relay& relay, Execute e
   Receipt& call = rows_.edit(receipt);
   call.key.salt = relay.key->salt;
   if (const auto* queued = std::get_if<Queued>(&result)) {
-    const Claim* place = claims_.find(queued->place);
-    if (place != nullptr) call.wait = {place->deadline, preempts};
+    const Claim* waiter = claims_.find(queued->waiter);
+    if (waiter != nullptr) call.wait = {waiter->deadline, preempts};
   } else if (preempts && !std::holds_alternative<Granted>(result) && !is_pause(result)) {
     call.key.salt = kNoSalt;
   }
@@ -151,17 +152,17 @@ Recorded ReceiptTable::record(const Receipt& receipt, const Result& result) {
   return Recorded{call.key.salt, /*replayed=*/false, call.result};
 }
 
-// A place that ended too soon to have lapsed was cleared by an operator. That ends an acquire, but
+// A waiter that ended too soon to have lapsed was cleared by an operator. That ends an acquire, but
 // not a preemption, which has already cost a holder its lease.
-bool ReceiptTable::may_join_again(const Receipt& receipt, Token place) const {
-  const Claim* claim = claims_.find(place);
+bool ReceiptTable::may_join_again(const Receipt& receipt, Token waiter) const {
+  const Claim* claim = claims_.find(waiter);
   if (now_ >= receipt.wait.ends || (claim != nullptr && !claim->expired(now_))) return false;
   const LeaseTime latest_step = receipt.kept_until - kReceiptLasts;
-  return receipt.wait.preempts || now_ >= latest_step + kSkippedPlaceLasts;
+  return receipt.wait.preempts || now_ >= latest_step + kSkippedWaiterLasts;
 }
 
-void ReceiptTable::patrol(std::size_t steps, WallTime date) {
-  rows_.patrol(steps, [&](const Receipt& receipt) -> std::size_t {
+void ReceiptTable::collect_garbage(std::size_t steps, WallTime date) {
+  rows_.collect_garbage(steps, [&](const Receipt& receipt) -> std::size_t {
     if (receipt.kept_until > now_ || is_kept_for_its_date(receipt, date)) return 0;
     forget(receipt);
     return 1;

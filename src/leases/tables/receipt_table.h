@@ -17,7 +17,7 @@ namespace tidelock::leases {
 // The state of a call that has an idempotency key. The key's salt is that of the call's secrets.
 struct Receipt {
   struct Wait {
-    LeaseTime ends;  // The deadline of the call's first place.
+    LeaseTime ends;  // When the call's first wait ends.
     bool preempts = false;
   };
 
@@ -25,7 +25,7 @@ struct Receipt {
   IdempotencyKey key;
   LeaseTime kept_until;
   Bytes result;  // Of its latest step, encoded.
-  Wait wait;     // Zero unless the call has joined a line, at cluster version 3 or later.
+  Wait wait;     // Zero unless the call has joined a wait queue, at cluster version 3 or later.
 };
 
 // How a Receipt is saved if its `wait` is zero.
@@ -71,7 +71,7 @@ class ReceiptTable {
                   Execute execute);
 
   // Drops the expired receipts among the next few. `date` is the log's.
-  void patrol(std::size_t steps, WallTime date);
+  void collect_garbage(std::size_t steps, WallTime date);
 
   [[nodiscard]] std::size_t size() const { return rows_.size(); }
 
@@ -100,7 +100,7 @@ class ReceiptTable {
   Result begin(const Receipt& receipt, const Relay& relay, Execute execute);
   Result join_again(const Receipt& receipt, const Relay& relay, Execute execute);
   Recorded record(const Receipt& receipt, const Result& result);
-  [[nodiscard]] bool may_join_again(const Receipt& receipt, Token place) const;
+  [[nodiscard]] bool may_join_again(const Receipt& receipt, Token waiter) const;
   [[nodiscard]] bool is_kept_for_its_date(const Receipt& receipt, WallTime date) const;
   void index(const Receipt& receipt);
   void forget(const Receipt& receipt);

@@ -11,12 +11,12 @@
 
 namespace tidelock::leases {
 
-// What a preemptor's place in line has beyond its claim. A place from before cluster version 3 has
-// none. It waits only for room, and only its silence makes the line skip it.
+// What a preemptor's place in the wait queue has beyond its claim. A waiter from before cluster
+// version 3 has none. It waits only for room, and only its silence makes the wait queue skip it.
 struct Reservation {
   static constexpr SideTable kSideTable = SideTable::kReservations;
 
-  Token place;
+  Token waiter;
   std::optional<Token> victim;  // As in the Preempt.
   nopaxos::Credential key;      // With which the preemptor was last heard from.
 };
@@ -27,19 +27,19 @@ class ReservationTable {
   static constexpr std::size_t kMostRows = kHighestCountLimit;
 
   void add(Reservation reservation);
-  // These two do nothing if the place has no row.
-  void remove(Token place);
-  void note_key(Token place, nopaxos::Credential key);
+  // These two do nothing if the waiter has no row.
+  void remove(Token waiter);
+  void note_key(Token waiter, nopaxos::Credential key);
 
-  [[nodiscard]] const Reservation* find(Token place) const;
+  [[nodiscard]] const Reservation* find(Token waiter) const;
 
   [[nodiscard]] Table<Reservation>& rows() { return rows_; }
   [[nodiscard]] bool restore(Position position, Reservation reservation);
-  bool dismantle() { return dismantle_tree(by_place_) && rows_.dismantle(); }
+  bool dismantle() { return dismantle_tree(by_waiter_) && rows_.dismantle(); }
 
  private:
   Table<Reservation> rows_;
-  absl::btree_map<Token, const Reservation*> by_place_;
+  absl::btree_map<Token, const Reservation*> by_waiter_;
 };
 
 }  // namespace tidelock::leases

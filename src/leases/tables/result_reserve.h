@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 #include "leases/containers/inline_bytes.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::leases {
 

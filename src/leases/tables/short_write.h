@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::leases {
 

@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 
 namespace tidelock::leases {
 

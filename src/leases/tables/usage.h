@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "leases/principal.h"
+#include "leases/operations/principal.h"
 
 namespace tidelock::leases {
 

@@ -70,6 +70,14 @@ export function drawChart(figure, { title, unit, least, lines }, samples, incide
 const kCard = { width: 144, height: 80, gap: 12 };
 const kRowGap = 58;
 
+// A long name is cut short. The card's tooltip has all of it.
+function zoneLabel({ zone }) {
+  if (!zone) return [];
+  const shown = zone.length > 5 ? `…${zone.slice(-4)}` : zone;
+  return [svg("title", {}, `zone ${zone}`),
+          svg("text", { class: "zone", x: kCard.width - 10, y: 56, "text-anchor": "end" }, shown)];
+}
+
 function card(role, server, x, y, detail) {
   const fit = server.address.length < 19 ? {} : { textLength: kCard.width - 24, lengthAdjust: "spacingAndGlyphs" };
   return svg("g", { id: `${role}-${server.index}`, class: `card ${server.state}`, transform: `translate(${x} ${y})` },
@@ -78,6 +86,7 @@ function card(role, server, x, y, detail) {
     svg("text", { class: "name", x: 12, y: 22 }, `${role} ${server.index}`),
     svg("text", { x: 12, y: 37, ...fit }, server.address),
     svg("text", { class: "state", x: 12, y: 56 }, server.state),
+    ...zoneLabel(server),
     svg("text", { x: 12, y: 70 }, server.state === "silent" ? "no answer" : detail));
 }
 

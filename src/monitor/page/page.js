@@ -41,7 +41,7 @@ async function ask(path) {
 
 function signOut(why) {
   delete sessionStorage.pass;
-  for (const id of ["cluster", "viewer", "leases", "busiest"]) $(id).replaceChildren();
+  for (const id of ["cluster", "viewer", "leases", "history", "busiest"]) $(id).replaceChildren();
   $("refusal").textContent = why;
   $("overview").hidden = true;
   $("sign-in").hidden = false;
@@ -86,6 +86,12 @@ function showStatus(ready, { serving, healthy, leader, view, sequencer, session,
     html("div", {}, html("dt", {}, name), html("dd", {}, value))));
 }
 
+function showZones({ zones }) {
+  $("zones").replaceChildren(...zones.map(({ name, could_be_lost }) =>
+    html("span", { class: `tag ${could_be_lost ? "good" : "warn"}` },
+      `zone ${name} ${could_be_lost ? "could be lost" : "must not be lost"}`)));
+}
+
 // Those in trouble come first, since there may be more proxies than fit.
 function showFrontends({ proxies, sequencers }) {
   const all = [...proxies.map((one) => ({ ...one, role: "proxy" })),
@@ -116,6 +122,7 @@ function showOverview({ cluster_id, viewer, ready, status, busiest, samples, inc
   showStatus(ready, status);
   for (const [id, chart] of Object.entries(kCharts)) drawChart($(id), chart, samples, incidents);
   drawTopology($("topology"), status);
+  showZones(status);
   showFrontends(status);
   showBusiest(busiest);
   $("incidents").replaceChildren(...[...incidents].reverse().map(({ at, kind, text }) =>
@@ -139,9 +146,10 @@ function timeText(ms) {
   return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds / 60) % 60} min`;
 }
 
+const dateText = (time) => (time ? new Date(time).toLocaleString("sv") : "–");
+
 function actorText({ principal, host, time }) {
-  return [principal, host && `at ${host}`, time && `since ${new Date(time).toLocaleString("sv")}`]
-    .filter(Boolean).join(" ");
+  return [principal, host && `at ${host}`, time && `since ${dateText(time)}`].filter(Boolean).join(" ");
 }
 
 // One row for each holder. A name that has only waiters or a cordon has one too.
@@ -171,6 +179,24 @@ async function search() {
     (more ? "There are more. Type a longer beginning." : names.length > 0 ? "" : "No such name is in use.");
 }
 
+function endingText({ ended = "still held", revoked, revoked_by, preempted }) {
+  if (revoked_by) return `${preempted ? "preempted" : "revoked"} by ${revoked_by}; ${ended}`;
+  return revoked ? `revoked; ${ended}` : ended;
+}
+
+async function showHistory() {
+  const name = $("history-name").value.trim();
+  const { holders = [], problem } = await ask(`api/history?name=${encodeURIComponent(name)}`)
+    .catch((error) => ({ problem: error.message }));
+  if (!sessionStorage.pass || name !== $("history-name").value.trim()) return;
+  $("history").replaceChildren(...holders.reverse().map((holder) =>
+    html("tr", { class: "name" },
+      ...[holder.token, actorText(holder), dateText(holder.from), dateText(holder.until),
+          endingText(holder)].map((text) => cell("", text)))));
+  $("history-note").textContent =
+    problem ?? (holders.length > 0 ? "" : "The cluster remembers no holder of that name.");
+}
+
 async function repeat(task, pauseMs) {
   for (;;) {
     await new Promise((wake) => setTimeout(wake, pauseMs));
@@ -194,6 +220,10 @@ $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   signIn($("pass").value.trim());
   event.target.reset();
+});
+$("history-panel").addEventListener("submit", (event) => {
+  event.preventDefault();
+  showHistory();
 });
 addEventListener("hashchange", start);
 start();

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "protocol/journal.h"
+#include "protocol/wal.h"
 
 namespace tidelock::nopaxos {
 

@@ -51,7 +51,7 @@ class FailureDetector {
   [[nodiscard]] Instant end_turn(Instant real_time, Instant wanted) {
     return starvation_.end_turn(real_time, wanted);
   }
-  // `session` is the last in the log. Its sequencer `may_speak` once that entry is saved.
+  // `session` is the last in the log. Its sequencer `may_speak` once that entry is committed.
   void observe_session(const Session& session, bool may_speak);
   // It restores a piece of a snapshot, or executes the slot after `executed`.
   void executor_worked(Slot executed);

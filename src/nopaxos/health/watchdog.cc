@@ -35,17 +35,17 @@ void Watchdog::judge(std::uint8_t sequencer) {
   if (stamping && watched.silent_rounds > kRoundsBeforeReplacing && !latest_must_go_) {
     latest_must_go_ = Reason::kSequencerSilent;
   }
-  if (watched.silent_rounds <= watched.patience) return;
+  if (watched.silent_rounds <= watched.timeout_rounds) return;
 
   // If its successor is silent too, then killing does not help, so do it ever more rarely.
-  watched.patience = std::min(2 * watched.patience, kMaxPatience);
+  watched.timeout_rounds = std::min(2 * watched.timeout_rounds, kMaxTimeoutRounds);
   watched.silent_rounds = kRoundsBeforeDoubt;
   actions_.kill(sequencer);
 }
 
 void Watchdog::heard(std::uint8_t sequencer, const SequencerStatus& status) {
   Watched& watched = sequencers_.at(sequencer);
-  watched = {.ours = watched.ours, .status = status, .patience = kRoundsBeforeKilling};
+  watched = {.ours = watched.ours, .status = status, .timeout_rounds = kRoundsBeforeKilling};
   rounds_since_any_answer_ = 0;
   if (status.group.version > group_.version) group_ = status.group;
   if (status.session.number > latest_.number) {
@@ -66,7 +66,8 @@ void Watchdog::exited(std::uint8_t sequencer) {
 
 void Watchdog::expect_successor(std::uint8_t sequencer) {
   Watched& watched = sequencers_.at(sequencer);
-  watched = {.ours = true, .patience = std::max(watched.patience, Watched().patience)};
+  watched = {.ours = true,
+             .timeout_rounds = std::max(watched.timeout_rounds, Watched().timeout_rounds)};
 }
 
 void Watchdog::press_for_take_over() {

@@ -41,13 +41,13 @@ class Watchdog {
 
  private:
   static constexpr unsigned kRoundsBeforeDoubt = 3;
-  static constexpr unsigned kMaxPatience = 64 * kRoundsBeforeKilling;
+  static constexpr unsigned kMaxTimeoutRounds = 64 * kRoundsBeforeKilling;
 
   struct Watched {
     bool ours = false;
     std::optional<SequencerStatus> status;  // Nothing until this process has answered.
     unsigned silent_rounds = 0;
-    unsigned patience = 2 * kRoundsBeforeKilling;  // More for one that may be slow to start.
+    unsigned timeout_rounds = 2 * kRoundsBeforeKilling;  // More for one that may be slow to start.
   };
 
   void judge(std::uint8_t sequencer);

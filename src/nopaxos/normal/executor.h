@@ -9,7 +9,7 @@
 #include "nopaxos/normal/state_check.h"
 #include "nopaxos/snapshot_store.h"
 #include "nopaxos/state/context.h"
-#include "nopaxos/state/ledger.h"
+#include "nopaxos/state/log_store.h"
 
 namespace tidelock::nopaxos {
 
@@ -19,8 +19,8 @@ namespace tidelock::nopaxos {
 // log, so it is rebuilt from the latest snapshot.
 class Executor {
  public:
-  Executor(Context& context, const Ledger& ledger, SnapshotStore& snapshots, ExecutionStage& stage,
-           ReadServer& reads);
+  Executor(Context& context, const LogStore& log_store, SnapshotStore& snapshots,
+           ExecutionStage& stage, ReadServer& reads);
 
   void advance(bool leading);
   // A peer's snapshot will replace the state, so meanwhile nothing is restored or replayed.
@@ -36,7 +36,7 @@ class Executor {
   [[nodiscard]] Mark mark() const { return submitted_; }
   // Whether the state is whole, and mark() is a prefix of the present log.
   [[nodiscard]] bool in_step() const {
-    return !rebuilding_ && !undoing_ && ledger_.log().holds(submitted_);
+    return !rebuilding_ && !undoing_ && log_store_.log().holds(submitted_);
   }
   [[nodiscard]] Slot executed() const { return rebuilding_ ? Slot{} : executed_; }
   [[nodiscard]] bool halted() const { return halts_after(executed_) && in_step(); }
@@ -59,7 +59,7 @@ class Executor {
   void submit_slots(bool leading);
 
   Context& context_;
-  const Ledger& ledger_;
+  const LogStore& log_store_;
   SnapshotStore& snapshots_;
   ReadServer& reads_;
   JobRing<Job>& jobs_;
@@ -71,8 +71,8 @@ class Executor {
   bool undoing_ = false;
   bool snapshot_expected_ = false;
   Instant in_step_at_;
-  Slot saved_;
-  Instant saved_at_;  // When the sync point last moved.
+  Slot committed_;
+  Instant committed_at_;  // When the sync point last moved.
 
   bool rebuilding_ = false;
   bool reset_owed_ = false;

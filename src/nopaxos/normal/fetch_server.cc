@@ -27,7 +27,7 @@ std::uint32_t weight_of(const FetchRequest& request) {
 }  // namespace
 
 void FetchServer::receive(const FetchRequest& request) {
-  if (request.session != ledger_.log().session().number) return;
+  if (request.session != log_store_.log().session().number) return;
   Queue& queue = is_frontends(request) ? frontends_ : callers_[request.fetch.caller.credential];
   if (queue.size() == kMaxWaitingFetches) return;
   queue.push_back({request, Bytes(request.fetch.pull.query), context_.now()});
@@ -36,7 +36,7 @@ void FetchServer::receive(const FetchRequest& request) {
 
 // Its sender has asked again by now.
 bool FetchServer::is_stale(const Waiting& waiting) const {
-  return waiting.request.session != ledger_.log().session().number ||
+  return waiting.request.session != log_store_.log().session().number ||
          context_.now() - waiting.came_at > 4 * context_.timeout();
 }
 
@@ -44,10 +44,11 @@ void FetchServer::advance(bool serves) {
   const auto tend = [&](Queue& queue) {
     while (!queue.empty() && (!serves || is_stale(queue.front()))) queue.pop_front();
     if (queue.empty()) return true;
-    // As in ReadServer::learn_saved().
-    for (const Mark& saved : {queue.front().request.saved, queue.back().request.saved}) {
-      if (saved.slot > ledger_.sync_point() && ledger_.log().holds(saved)) {
-        ledger_.advance_sync_point(saved.slot);
+    // As in ReadServer::learn_committed().
+    for (const Mark& committed :
+         {queue.front().request.committed, queue.back().request.committed}) {
+      if (committed.slot > log_store_.sync_point() && log_store_.log().holds(committed)) {
+        log_store_.advance_sync_point(committed.slot);
       }
     }
     return false;
@@ -63,7 +64,7 @@ void FetchServer::advance(bool serves) {
 bool FetchServer::submit_first(Queue& queue, JobRing<Job>& jobs, Slot state) {
   if (queue.empty() || jobs.room() == 0) return false;
   if (const FetchRequest& request = queue.front().request; !is_frontends(request)) {
-    if (state < request.saved.slot) return false;
+    if (state < request.committed.slot) return false;
     callers_pieces_ += weight_of(request);
   }
   jobs.submit([&](Job& job) {
@@ -113,7 +114,7 @@ void FetchServer::collect(Job& job) {
 }
 
 bool FetchServer::send_some(Sending& sending) {
-  const Session& session = ledger_.log().session();
+  const Session& session = log_store_.log().session();
   if (sending.result.session != session.number) return true;
   Pulled& pulled = sending.result.fetched.pulled;
   for (std::size_t count = 0; count < kPiecesSentInATurn && !pulled.last; ++count) {

@@ -7,21 +7,21 @@
 #include "base/rate_limit.h"
 #include "nopaxos/execution_stage.h"
 #include "nopaxos/state/context.h"
-#include "nopaxos/state/ledger.h"
+#include "nopaxos/state/log_store.h"
 
 namespace tidelock::nopaxos {
 
-// A follower's part in streams (docs/internals/streams.md): it runs fetches on its saved state.
+// A follower's part in streams (docs/internals/streams.md): it runs fetches on its committed state.
 // Those of the frontends run at once, however far behind that state is. For the rest, the callers'
-// keys take turns. Each waits until all that was saved before it has been executed, so the log
+// keys take turns. Each waits until all that was committed before it has been executed, so the log
 // comes first.
 class FetchServer {
  public:
-  FetchServer(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
+  FetchServer(Context& context, LogStore& log_store) : context_(context), log_store_(log_store) {}
 
   void receive(const FetchRequest& request);
   void advance(bool serves);
-  // As in ReadServer. `state` is saved.
+  // As in ReadServer. `state` is committed.
   void submit(JobRing<Job>& jobs, Slot state);
   void collect(Job& job);
 
@@ -43,7 +43,7 @@ class FetchServer {
   [[nodiscard]] bool send_some(Sending& sending);  // True once all have been sent.
 
   Context& context_;
-  Ledger& ledger_;
+  LogStore& log_store_;
   Queue frontends_;
   absl::btree_map<Credential, Queue> callers_;
   Credential last_served_;

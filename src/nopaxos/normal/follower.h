@@ -4,14 +4,14 @@
 
 #include "nopaxos/normal/gap_repair.h"
 #include "nopaxos/state/context.h"
-#include "nopaxos/state/ledger.h"
+#include "nopaxos/state/log_store.h"
 
 namespace tidelock::nopaxos {
 
 // A replica's part in a view that another leads, from its promise on.
 class Follower {
  public:
-  Follower(Context& context, Ledger& ledger, GapRepair& gaps);
+  Follower(Context& context, LogStore& log_store, GapRepair& gaps);
 
   // Both only for the promised view.
   void receive(const GapCommit& commit);
@@ -35,7 +35,7 @@ class Follower {
   [[nodiscard]] Slot end_of_gentle_write();
 
   Context& context_;
-  Ledger& ledger_;
+  LogStore& log_store_;
   GapRepair& gaps_;
   std::deque<Slot> coming_noops_;  // Decided, and beyond the end of our log.
   Slot leader_end_;

@@ -59,7 +59,7 @@ class GapRepair {
 
   Context& context_;
   const Log& log_;
-  Stamps latest_;  // Of the highest session that has stamped. Only a saved session can have.
+  Stamps latest_;  // Of the highest session that has stamped. Only a committed session can have.
   // Of the log's session, if that is lower. The log may never get to the other, which can be of
   // another set of disks.
   Stamps earlier_;

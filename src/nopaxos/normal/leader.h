@@ -5,7 +5,7 @@
 
 #include "nopaxos/normal/gap_repair.h"
 #include "nopaxos/state/context.h"
-#include "nopaxos/state/ledger.h"
+#include "nopaxos/state/log_store.h"
 #include "nopaxos/views/trust_count.h"
 
 namespace tidelock::nopaxos {
@@ -13,7 +13,7 @@ namespace tidelock::nopaxos {
 // What only the leader of a view does: decide no-ops, and move the sync point.
 class Leader {
  public:
-  Leader(Context& context, Ledger& ledger, GapRepair& gaps, StartView start,
+  Leader(Context& context, LogStore& log_store, GapRepair& gaps, StartView start,
          const Witnesses& required_witnesses);
 
   void receive(ReplicaIndex from, const SyncReply& reply);
@@ -30,7 +30,7 @@ class Leader {
   // Whether a majority has voted in this view, so that every later view builds on it.
   [[nodiscard]] bool upheld() const;
   [[nodiscard]] bool has_served_a_while() const;
-  // The verified replicas, learners too, that have just voted for nearly all that is saved.
+  // The verified replicas, learners too, that have just voted for nearly all that is committed.
   [[nodiscard]] ReplicaSet caught_up() const;
   // Whether some replica can vote again only in a new view.
   [[nodiscard]] bool keeps_someone_out() const;
@@ -52,7 +52,7 @@ class Leader {
     // When this incarnation was last asked to promise the next view.
     std::optional<Instant> invited_at;
     Slot matched;
-    Slot told_saved;
+    Slot told_committed;
     bool voted = false;
   };
 
@@ -73,13 +73,13 @@ class Leader {
   [[nodiscard]] std::size_t count_peers(auto counts) const;
   [[nodiscard]] std::size_t count_voting_peers(auto counts) const;
   void send_noops(ReplicaIndex peer) const;
-  [[nodiscard]] Slot saved_at(ReplicaIndex peer) const;
+  [[nodiscard]] Slot committed_at(ReplicaIndex peer) const;
   [[nodiscard]] bool needs_room(ReplicaIndex peer) const;
   void send_sync(ReplicaIndex peer);
   void advance_sync_point();
 
   Context& context_;
-  Ledger& ledger_;
+  LogStore& log_store_;
   GapRepair& gaps_;
   const Membership group_;  // One view has one membership.
   StartView start_;

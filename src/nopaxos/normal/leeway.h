@@ -14,7 +14,7 @@ class Leeway {
 
   struct Facts {
     bool needed = false;      // The group waits for its state, or may at any moment.
-    bool lacks_log = false;   // It is cut off, or still fetches what the others have saved.
+    bool lacks_log = false;   // It is cut off, or still fetches what the others have committed.
     bool rebuilding = false;  // Its state, from a snapshot.
     bool executes_late = false;
   };

@@ -18,14 +18,15 @@ void ReadServer::receive(const ConfirmRequest& request) {
 void ReadServer::receive(const ReadBatch& batch) {
   if (batch.session != session().number || waiting_.size() == kMaxWaitingReadBatches) return;
   waiting_.push_back({.results = {batch.session, batch.number, {}, batch.wanted},
-                      .saved = batch.saved,
+                      .committed = batch.committed,
                       .came_at = context_.now()});
   append_selected(waiting_.back().requests, batch.requests, batch.wanted);
 }
 
 void ReadServer::advance(bool normal) {
-  // The condition of a vote. So whoever confirms a read could have helped to save a write instead.
-  const bool votes = normal && ledger_.may_vote();
+  // The condition of a vote. So whoever confirms a read could have helped to commit a write
+  // instead.
+  const bool votes = normal && log_store_.may_vote();
   if (votes) confirm();
   confirmation_owed_ = false;
   if (!votes || leads()) waiting_.clear();
@@ -33,35 +34,35 @@ void ReadServer::advance(bool normal) {
                                context_.now() - waiting_.front().came_at > context_.timeout())) {
     waiting_.pop_front();  // The sequencer has turned to another replica by now.
   }
-  learn_saved();
+  learn_committed();
   fetches_.advance(votes && !leads());
 }
 
 void ReadServer::confirm() {
   if (asked_.session == session().number) {
-    if (confirmation_owed_) send(Confirmation{ledger_.view(), asked_.session, asked_.clock});
+    if (confirmation_owed_) send(Confirmation{log_store_.view(), asked_.session, asked_.clock});
   } else if (leads() && context_.now() - offered_at_ >= context_.timing().offer_interval) {
     offered_at_ = context_.now();
-    send(Confirmation{ledger_.view(), session().number});
+    send(Confirmation{log_store_.view(), session().number});
   }
 }
 
 // The sequencer's word is as good as a Sync, and comes up to a heartbeat sooner.
-void ReadServer::learn_saved() {
+void ReadServer::learn_committed() {
   for (const Waiting& batch : waiting_) {
-    if (batch.saved.slot <= ledger_.sync_point()) continue;
+    if (batch.committed.slot <= log_store_.sync_point()) continue;
     // A follower that missed a no-op has an entry in that slot too.
-    if (!ledger_.log().holds(batch.saved)) return;
-    ledger_.advance_sync_point(batch.saved.slot);
+    if (!log_store_.log().holds(batch.committed)) return;
+    log_store_.advance_sync_point(batch.committed.slot);
   }
 }
 
 void ReadServer::submit(JobRing<Job>& jobs, Slot state) {
-  if (state > ledger_.sync_point()) return;  // A deposed leader's state may be speculative.
+  if (state > log_store_.sync_point()) return;  // A deposed leader's state may be speculative.
   fetches_.submit(jobs, state);
   for (; !waiting_.empty() && jobs.room() > 0; waiting_.pop_front()) {
     Waiting& batch = waiting_.front();
-    if (state < batch.saved.slot) return;
+    if (state < batch.committed.slot) return;
     jobs.submit([&](Job& job) {
       job.kind = Job::Kind::kRead;
       job.piece = std::move(batch.requests);

@@ -5,15 +5,15 @@
 #include "nopaxos/execution_stage.h"
 #include "nopaxos/normal/fetch_server.h"
 #include "nopaxos/state/context.h"
-#include "nopaxos/state/ledger.h"
+#include "nopaxos/state/log_store.h"
 
 namespace tidelock::nopaxos {
 
 // A replica's part in the reads that bypass the log (docs/internals/reads.md). Every replica
-// confirms its view to the sequencer, and one follower runs the reads on its saved state.
+// confirms its view to the sequencer, and one follower runs the reads on its committed state.
 class ReadServer {
  public:
-  ReadServer(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
+  ReadServer(Context& context, LogStore& log_store) : context_(context), log_store_(log_store) {}
 
   void receive(const ConfirmRequest& request);
   void receive(const ReadBatch& batch);
@@ -28,24 +28,24 @@ class ReadServer {
  private:
   struct Waiting {
     ReadResults results;  // Without their slot and outputs.
-    Mark saved;
+    Mark committed;
     Bytes requests;
     Instant came_at;
   };
 
-  [[nodiscard]] const Session& session() const { return ledger_.log().session(); }
-  [[nodiscard]] bool leads() const { return ledger_.view().leader == context_.self; }
+  [[nodiscard]] const Session& session() const { return log_store_.log().session(); }
+  [[nodiscard]] bool leads() const { return log_store_.view().leader == context_.self; }
   void confirm();
-  void learn_saved();
+  void learn_committed();
   void send(const Message& message) const;
 
   Context& context_;
-  Ledger& ledger_;
+  LogStore& log_store_;
   ConfirmRequest asked_;  // The latest.
   bool confirmation_owed_ = false;
   Instant offered_at_;
   std::deque<Waiting> waiting_;
-  FetchServer fetches_{context_, ledger_};
+  FetchServer fetches_{context_, log_store_};
 };
 
 }  // namespace tidelock::nopaxos

@@ -1,5 +1,5 @@
 // How the group gains and loses replicas. spec/members.pml is the model, and docs/members.md has
-// the rules. A view has one membership: the latest in its starting log, whether saved or not.
+// the rules. A view has one membership: the latest in its starting log, whether committed or not.
 #include <tuple>
 #include <utility>
 
@@ -7,31 +7,32 @@
 
 namespace tidelock::nopaxos {
 
-NewsRank Replica::rank_of_saved_members() const {
-  const Session& saved = ledger_.log().prefix(ledger_.sync_point()).session;
-  return {origin(), saved.resumed, saved_config().members.version()};
+NewsRank Replica::rank_of_committed_members() const {
+  const Session& committed = log_store_.log().prefix(log_store_.sync_point()).session;
+  return {origin(), committed.resumed, committed_config().members.version()};
 }
 
-void Replica::hear_of(const Membership& saved) {
-  // An accepted loss may have undone what an earlier history saved.
-  if (saved.version.value < origin().value) return;
-  if (saved.has_changed() && saved.version >= context_.heard_of.version) context_.heard_of = saved;
+void Replica::hear_of(const Membership& committed) {
+  // An accepted loss may have undone what an earlier history committed.
+  if (committed.version.value < origin().value) return;
+  if (committed.has_changed() && committed.version >= context_.heard_of.version)
+    context_.heard_of = committed;
 }
 
 void Replica::observe_group() {
   const Membership group = config().members.group_or(context_.settings.group);
-  hear_of(saved_config().members.group);
+  hear_of(committed_config().members.group);
   if (leader_ || std::exchange(context_.group, group) == group) return;
   context_.detector.observe_group(group);
 }
 
-// Saved entries can be fetched without their view, and so without the generations that tell a new
-// member from the removed machine in its place. Such a log is never the best of a true quorum.
+// Committed entries can be fetched without their view, and so without the generations that tell a
+// new member from the removed machine in its place. Such a log is never the best of a true quorum.
 Membership Replica::promised_group() const {
   const View& made_in = config().members.made_in;
   const bool of_earlier_history = made_in.number.value < origin().value;
   const Membership group = config().members.group_or(context_.settings.group);
-  if (ledger_.standing().last_normal >= made_in || of_earlier_history) return group;
+  if (log_store_.hard_state().last_normal >= made_in || of_earlier_history) return group;
   return {.learners = group.voters, .version = group.version};
 }
 
@@ -45,7 +46,8 @@ std::optional<ConfigRefusal> Replica::objection_to(const MemberList& next) const
   }
   // Release 0.3.0's commands build the list from a file, which would let removed proxies run again.
   if (next.proxy_record().empty() && !config().members.proxy_record().empty()) return kUnsupported;
-  // Otherwise an earlier view's unsaved change could still win, with a majority apart from ours.
+  // Otherwise an earlier view's uncommitted change could still win, with a majority apart from
+  // ours.
   if (!leader_->upheld()) return kUnderWay;
   if (present.learner() && next.group.learner()) return kUnderWay;
   if (!next.group.is_majority(leader_->caught_up())) return kNoMajority;
@@ -70,7 +72,7 @@ void Replica::promote_learner() {
 bool Replica::prepare_change(MemberList& next, StartView& start, const View& follows) const {
   const MemberList& present = config().members;
   if (next == present) return true;
-  if (follows != ledger_.standing().last_normal || start.roster != Roster{}) return false;
+  if (follows != log_store_.hard_state().last_normal || start.roster != Roster{}) return false;
   next.made_in = start.view;
   const std::optional<ReplicaIndex> learner = next.group.learner();
   // No disk has this generation, so the place's former holder is as good as empty.

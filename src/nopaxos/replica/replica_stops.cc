@@ -24,31 +24,31 @@ ReplicaSet Replica::live_voting_peers() const {
 
 bool Replica::is_needed() const {
   const Membership& group = context_.group;
-  return ledger_.standing().counts_as() == Trust::kVerified && group.voters[context_.self] &&
+  return log_store_.hard_state().counts_as() == Trust::kVerified && group.voters[context_.self] &&
          config_settled() && group.count_voters(live_voting_peers()) + 1 == group.majority();
 }
 
 // A parked disk needs a voucher even after a mere restart. So it is parked only if the group
 // cannot go on without it.
 bool Replica::stop() {
-  if (is_needed()) ledger_.park(live_voting_peers());
-  if (!ledger_.parking().parked()) return true;
-  ledger_.note_syncs();
-  ledger_.write();
-  return ledger_.last_synced() >= ledger_.last_needed();
+  if (is_needed()) log_store_.park(live_voting_peers());
+  if (!log_store_.parking().parked()) return true;
+  log_store_.note_syncs();
+  log_store_.write();
+  return log_store_.last_synced() >= log_store_.last_needed();
 }
 
 // A disk that has been in no view has nothing to trust, so a cluster's first view needs all disks.
 DiskEvidence Replica::evidence() const {
-  DiskEvidence evidence = ledger_.parking();
+  DiskEvidence evidence = log_store_.parking();
   evidence.trusts_synced =
-      context_.settings.trust_synced_disks && ledger_.standing().last_normal != View{};
+      context_.settings.trust_synced_disks && log_store_.hard_state().last_normal != View{};
   return evidence;
 }
 
 void Replica::send_promise(Round round) const {
   const DoViewChange promise = describe_log(round);
-  context_.send(ledger_.view().leader,
+  context_.send(log_store_.view().leader,
                 evidence() == DiskEvidence{}
                     ? with_group(promise, promised_group())
                     : PromiseWithEvidence{promise, promised_group(), evidence()});

@@ -13,11 +13,11 @@ constexpr Duration kCaughtUpAfter = 1s;
 
 }  // namespace
 
-LogFetch::LogFetch(Context& context, Ledger& ledger, ReplicaIndex donor, Duration patience)
+LogFetch::LogFetch(Context& context, LogStore& log_store, ReplicaIndex donor, Duration timeout)
     : context_(context),
-      ledger_(ledger),
+      log_store_(log_store),
       donor_(donor),
-      patience_(patience),
+      timeout_(timeout),
       asks_(context.settings),
       lagged_at_(context.now()) {}
 
@@ -29,7 +29,7 @@ void LogFetch::need(Slot trimmed, Slot end) {
 }
 
 void LogFetch::receive(const LogEntry& entry) {
-  if (entry.saved && note_arrival(asks_, entry, context_.now())) {
+  if (entry.committed && note_arrival(asks_, entry, context_.now())) {
     early_.emplace(entry.mark.slot, entry);
     probes_answered_ = 0;
   } else if (pulling() && entry.mark.slot > needed_) {
@@ -44,9 +44,9 @@ bool LogFetch::advance(bool keeps_up) {
   if (!append_arrived()) return true;
   if (!pulling()) return context_.now() - lagged_at_ >= kCaughtUpAfter;
 
-  const std::uint64_t first = ledger_.sync_point().next().value;
+  const std::uint64_t first = log_store_.sync_point().next().value;
   const auto have = [&](std::uint64_t slot) { return early_.contains(Slot{slot}); };
-  // The donor is not to blame while this replica's own pace or full journal holds it back.
+  // The donor is not to blame while this replica's own pace or full WAL holds it back.
   if (!asks_.awaits_answers() || have(first)) {
     progressed_at_ = context_.now();
     probes_answered_ = 0;
@@ -60,27 +60,27 @@ bool LogFetch::advance(bool keeps_up) {
   if (context_.agenda.every(timing.heartbeat, probe_at_)) {
     context_.send(donor_, LogRequest{{{newest_.value, 1}}});
   }
-  // A donor may have used up our patience already, by its silence while we wrote its snapshot.
+  // A donor may have used up our timeout already, by its silence while we wrote its snapshot.
   const RoundTrip& trip = context_.detector.seen().round_trips[donor_];
-  const bool gone =
-      trip.echoed && context_.now() - trip.sampled_at > patience_ && ledger_.log().end() < needed_;
+  const bool gone = trip.echoed && context_.now() - trip.sampled_at > timeout_ &&
+                    log_store_.log().end() < needed_;
   return probes_answered_ * timing.heartbeat > timing.donor_timeout ||
-         context_.agenda.reached(progressed_at_ + (gone ? timing.donor_timeout : patience_));
+         context_.agenda.reached(progressed_at_ + (gone ? timing.donor_timeout : timeout_));
 }
 
 bool LogFetch::append_arrived() {
-  const Log& log = ledger_.log();
-  early_.erase(early_.begin(), early_.upper_bound(ledger_.sync_point()));
-  while (pulling() && early_.contains(ledger_.sync_point().next())) {
-    const Slot saved = ledger_.sync_point();
-    if (saved == log.end() && ledger_.journal_space().full()) break;
-    LogEntry next = std::move(early_.extract(saved.next()).mapped());
-    if (log.prefix(saved).extended_by(next.entry).mark != next.mark) return false;
+  const Log& log = log_store_.log();
+  early_.erase(early_.begin(), early_.upper_bound(log_store_.sync_point()));
+  while (pulling() && early_.contains(log_store_.sync_point().next())) {
+    const Slot committed = log_store_.sync_point();
+    if (committed == log.end() && log_store_.wal_space().full()) break;
+    LogEntry next = std::move(early_.extract(committed.next()).mapped());
+    if (log.prefix(committed).extended_by(next.entry).mark != next.mark) return false;
     if (!log.holds(next.mark)) {
-      ledger_.truncate(saved);
-      ledger_.append(std::move(next.entry));
+      log_store_.truncate(committed);
+      log_store_.append(std::move(next.entry));
     }
-    ledger_.advance_sync_point(saved.next());
+    log_store_.advance_sync_point(committed.next());
     progressed_at_ = context_.now();
     context_.agenda.continue_at_once();
   }

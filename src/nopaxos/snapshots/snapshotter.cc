@@ -18,9 +18,9 @@ constexpr Duration kTurnBeginsWithin = 1s;
 
 }  // namespace
 
-Snapshotter::Snapshotter(Context& context, Ledger& ledger, Executor& executor,
+Snapshotter::Snapshotter(Context& context, LogStore& log_store, Executor& executor,
                          SnapshotStore& snapshots)
-    : context_(context), ledger_(ledger), executor_(executor), snapshots_(snapshots) {
+    : context_(context), log_store_(log_store), executor_(executor), snapshots_(snapshots) {
   draw_threshold();
 }
 
@@ -34,13 +34,13 @@ void Snapshotter::advance(bool yield) {
   }
   if (stage_ == Stage::kIdle && !yield && is_due()) begin();
   if (stage_ == Stage::kWriting) write_some();
-  // The leader's state is speculative, and must not be published before it is saved.
-  if (stage_ == Stage::kAwaitingSync && ledger_.sync_point() >= draft_.mark.slot) {
+  // The leader's state is speculative, and must not be published before it is committed.
+  if (stage_ == Stage::kAwaitingSync && log_store_.sync_point() >= draft_.mark.slot) {
     snapshots_.publish();
     stage_ = Stage::kPublishing;
   }
   if (stage_ == Stage::kPublishing && !snapshots_.publishing()) {
-    ledger_.note_snapshot(draft_, draft_config_);
+    log_store_.note_snapshot(draft_, draft_config_);
     context_.events.count(Event::kSnapshotTaken);
     stage_ = Stage::kIdle;
     draw_threshold();
@@ -48,8 +48,8 @@ void Snapshotter::advance(bool yield) {
 }
 
 void Snapshotter::trim(std::uint64_t lent_bytes) {
-  ledger_.trim(executor_.mark().slot, context_.settings.log_tail_bytes + lent_bytes);
-  if (ledger_.sheds_version_1()) context_.agenda.continue_at_once();
+  log_store_.trim(executor_.mark().slot, context_.settings.log_tail_bytes + lent_bytes);
+  if (log_store_.sheds_version_1()) context_.agenda.continue_at_once();
 }
 
 void Snapshotter::publish_instead(const Prefix& prefix, ByteView state) {
@@ -65,29 +65,29 @@ void Snapshotter::publish_instead(const Prefix& prefix, ByteView state) {
 }
 
 bool Snapshotter::can_take_one() const {
-  return !yielding_ && executor_.in_step() && executor_.executed() > ledger_.snapshot_slot() &&
-         executor_.mark().slot <= ledger_.sync_point();
+  return !yielding_ && executor_.in_step() && executor_.executed() > log_store_.snapshot_slot() &&
+         executor_.mark().slot <= log_store_.sync_point();
 }
 
 bool Snapshotter::is_due() const {
   const Slot slot = executor_.mark().slot;
-  if (!executor_.can_begin_snapshot() || slot <= ledger_.snapshot_slot()) return false;
+  if (!executor_.can_begin_snapshot() || slot <= log_store_.snapshot_slot()) return false;
   if (hurried_) return true;
-  const Log& log = ledger_.log();
+  const Log& log = log_store_.log();
   // The state in memory is sound, so a snapshot of it stands in for damaged entries.
-  if (log.last_damaged() > ledger_.snapshot_slot() && log.last_damaged() <= slot) return true;
+  if (log.last_damaged() > log_store_.snapshot_slot() && log.last_damaged() <= slot) return true;
   // A lift from version 1 is finished once no replica needs the limits in its file.
-  if (log.holds_version_1_state() && !ledger_.sheds_version_1() &&
+  if (log.holds_version_1_state() && !log_store_.sheds_version_1() &&
       log.config_at(slot).version > kVersion1) {
     return true;
   }
-  const std::uint64_t uncovered = log.bytes_after(ledger_.snapshot_slot());
+  const std::uint64_t uncovered = log.bytes_after(log_store_.snapshot_slot());
   const std::uint64_t unexecuted = log.bytes_after(slot);
   const std::uint64_t lag =
-      unexecuted - std::min(unexecuted, log.bytes_after(ledger_.sync_point()));
-  // A journal that is filling up cannot wait for an executor that lags, but the snapshot must free
-  // more than it leaves for the next one.
-  if (ledger_.journal_space().over_half()) return uncovered - unexecuted >= lag;
+      unexecuted - std::min(unexecuted, log.bytes_after(log_store_.sync_point()));
+  // A WAL that is filling up cannot wait for an executor that lags, but the snapshot must free more
+  // than it leaves for the next one.
+  if (log_store_.wal_space().over_half()) return uncovered - unexecuted >= lag;
   const std::uint64_t unscaled = unscaled_threshold();
   const std::uint64_t threshold = scaled(unscaled, snapshots_.scale());
   // After a restart, one snapshot at the end of the replay is enough.
@@ -98,7 +98,7 @@ bool Snapshotter::is_due() const {
   if (weight > unscaled && lag <= unscaled / 4 && last_is_old()) return true;
   // A heavy load needs two turns in a round.
   if (weight > threshold / 2 && has_turn(kRoundOfTurns / 2)) return true;
-  return weight > threshold || ledger_.bytes_written() - written_at_last_ > 2 * threshold;
+  return weight > threshold || log_store_.bytes_written() - written_at_last_ > 2 * threshold;
 }
 
 std::uint64_t Snapshotter::unscaled_threshold() const {
@@ -116,7 +116,7 @@ bool Snapshotter::last_is_old() const {
 // By the sequencer's clock, which all replicas see.
 bool Snapshotter::has_turn(Duration round) const {
   if (snapshots_.scale() <= kScaleForTurns) return false;
-  const LoggedEntry* last = ledger_.log().find(ledger_.log().end());
+  const LoggedEntry* last = log_store_.log().find(log_store_.log().end());
   const auto* stamped = last != nullptr ? std::get_if<Stamped>(&last->entry) : nullptr;
   if (stamped == nullptr) return false;
   const BatchHeader header = header_of(stamped->batch);
@@ -130,14 +130,14 @@ bool Snapshotter::has_turn(Duration round) const {
 }
 
 void Snapshotter::begin() {
-  draft_ = ledger_.log().prefix(executor_.mark().slot);
-  draft_config_ = ledger_.log().config_at(draft_.mark.slot);
+  draft_ = log_store_.log().prefix(executor_.mark().slot);
+  draft_config_ = log_store_.log().config_at(draft_.mark.slot);
   snapshots_.begin(draft_);
   executor_.feed().begin(snapshots_.scale());
   stage_ = Stage::kWriting;
   hurried_ = false;
   began_at_ = context_.now();
-  written_at_last_ = ledger_.bytes_written();
+  written_at_last_ = log_store_.bytes_written();
   extra_weight_at_last_ = executor_.extra_weight();
 }
 

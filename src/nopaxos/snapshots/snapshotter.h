@@ -9,7 +9,7 @@ namespace tidelock::nopaxos {
 // Takes this replica's snapshots, and trims the log behind them.
 class Snapshotter {
  public:
-  Snapshotter(Context& context, Ledger& ledger, Executor& executor, SnapshotStore& snapshots);
+  Snapshotter(Context& context, LogStore& log_store, Executor& executor, SnapshotStore& snapshots);
 
   // `yield` leaves the store to a snapshot that is being fetched. Call it before the executor, so
   // that it sees a state that is out of step before that state is rebuilt.
@@ -41,7 +41,7 @@ class Snapshotter {
   void draw_threshold();
 
   Context& context_;
-  Ledger& ledger_;
+  LogStore& log_store_;
   Executor& executor_;
   SnapshotStore& snapshots_;
   Stage stage_ = Stage::kIdle;

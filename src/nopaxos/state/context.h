@@ -32,7 +32,7 @@ struct Context {
   Events events;
   FailureDetector detector{self, settings, agenda, entropy};
   Membership group = settings.group;  // At the end of the log.
-  Membership heard_of{};  // The latest that any server knows to be saved. The log may lack it.
+  Membership heard_of{};  // The latest that any server knows to be committed. The log may lack it.
   TrustedDisks trusted_disks{};  // An operator's order, kept in memory only.
   Instant trusted_until{};       // Counting suspension.
 

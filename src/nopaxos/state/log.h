@@ -10,7 +10,7 @@
 
 #include "nopaxos/log_archive.h"
 #include "nopaxos/state/spare_entries.h"
-#include "protocol/journal.h"
+#include "protocol/wal.h"
 
 namespace tidelock::nopaxos {
 
@@ -25,8 +25,8 @@ class Log {
   [[nodiscard]] Slot trimmed() const { return base_.mark.slot; }
   [[nodiscard]] Slot end() const { return trimmed() + entries_.size(); }
   [[nodiscard]] const Session& session() const { return tip().session; }
-  // The latest configuration, saved or not, and a slot at which it is in force: that of its entry,
-  // unless it came with the base.
+  // The latest configuration, committed or not, and a slot at which it is in force: that of its
+  // entry, unless it came with the base.
   [[nodiscard]] const ClusterConfig& config() const { return configs_.back().config; }
   [[nodiscard]] Slot config_slot() const { return configs_.back().from; }
   [[nodiscard]] const ClusterConfig& config_at(Slot slot) const;  // From trimmed() on.
@@ -36,8 +36,8 @@ class Log {
 
   [[nodiscard]] const LoggedEntry* find(Slot slot) const;  // Null too if it has been evicted.
   // Like find(), but it reads an evicted entry back, and gives null until that has come. The entry
-  // lasts until the next call. If the journal is damaged there, a peer gets null, since a snapshot
-  // will serve it too. The executor cannot go on, so it gets an Error.
+  // lasts until the next call. If the WAL is damaged there, a peer gets null, since a snapshot will
+  // serve it too. The executor cannot go on, so it gets an Error.
   enum class Reader { kPeer, kExecutor };
   [[nodiscard]] const Entry* recall(Slot slot, Reader reader = Reader::kPeer) const;
   // The last slot that recall() has found damaged. A snapshot must replace the log up to there.
@@ -54,7 +54,7 @@ class Log {
   // Removes the entries after `keep`, and returns them.
   std::vector<Entry> truncate(Slot keep);
   void trim_one();
-  // Frees a saved entry, which `archive` can read back.
+  // Frees a committed entry, which `archive` can read back.
   void evict(Slot slot, LogArchive& archive);
 
  private:

@@ -9,7 +9,7 @@
 
 #include "base/prefetch.h"
 #include "protocol/batch.h"
-#include "protocol/journal.h"
+#include "protocol/wal.h"
 
 namespace tidelock::nopaxos {
 

@@ -55,14 +55,15 @@ std::optional<ViewNumber> PreVote::advance(const Suspicion& own, Duration delay)
   return highest.next();
 }
 
-Slot PreVote::saved_by_two() const {
-  std::array<Slot, kMaxReplicas> saved{};
+Slot PreVote::committed_by_two() const {
+  std::array<Slot, kMaxReplicas> committed{};
   context_.for_each_peer([&](ReplicaIndex peer) {
     const Suspicion* suspicion = recent(peer);
-    if (suspicion != nullptr && suspicion->trust != Trust::kLost) saved[peer] = suspicion->saved;
+    if (suspicion != nullptr && suspicion->trust != Trust::kLost)
+      committed[peer] = suspicion->committed;
   });
-  std::ranges::sort(saved, std::greater());
-  return saved[1];
+  std::ranges::sort(committed, std::greater());
+  return committed[1];
 }
 
 void PreVote::withdraw() {

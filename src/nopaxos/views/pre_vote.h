@@ -22,7 +22,7 @@ class PreVote {
   void withdraw();
 
   [[nodiscard]] std::vector<ReplicaIndex> absent() const;
-  [[nodiscard]] Slot saved_by_two() const;  // The second sync point of peers that could lead.
+  [[nodiscard]] Slot committed_by_two() const;  // The second sync point of peers that could lead.
 
  private:
   struct Heard {

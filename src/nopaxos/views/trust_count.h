@@ -5,7 +5,7 @@
 #include <cstddef>
 
 #include "protocol/group.h"
-#include "protocol/journal.h"
+#include "protocol/wal.h"
 
 namespace tidelock::nopaxos {
 

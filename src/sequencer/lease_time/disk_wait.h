@@ -7,7 +7,7 @@
 namespace tidelock::nopaxos {
 
 // Tells a wait for slow disks from an outage. A replica that is in a view keeps voting while a slot
-// is unsaved, or says that its disk has yet to take the slot. One with no leader does neither.
+// is uncommitted, or says that its disk has yet to take the slot. One with no leader does neither.
 class DiskWait {
  public:
   explicit DiskWait(Duration fresh_for) : fresh_for_(fresh_for) {}
@@ -20,7 +20,7 @@ class DiskWait {
   }
 
   // Whether a quorum is at work, and would have voted but for some of its disks.
-  [[nodiscard]] bool holds_up_saves(const Membership& group, Instant now) const {
+  [[nodiscard]] bool holds_up_commits(const Membership& group, Instant now) const {
     ReplicaSet working{};
     ReplicaSet prompt{};
     for (std::size_t i = 0; i < kMaxReplicas; ++i) {

@@ -14,7 +14,7 @@ constexpr Duration kSilence =
 constexpr int kCrowd = 10;  // Fewer connections may well have died together.
 // Frontends keep their calls through a stall of the log. But if stalls follow each other, the
 // clients' links may be blinking too, and a searching client misses most moments of service.
-// It has tried again within this time.
+// It has tried again within this time, however short the last stall was.
 constexpr Duration kSearchBetweenStalls = kMaxDeferral + 10ms;
 // Sooner than it is taken off the list, so that an outage takes only 100 ms from a lease.
 constexpr int kMissedHeartbeats = 7;
@@ -49,6 +49,7 @@ void Doubt::record(FrontendId frontend, const FrontendHeartbeat& heartbeat, bool
            .in_service = heartbeat.in_service,
            .late = heartbeat.urgent_late,
            .loses_renewals = first.loses_calls,
+           .loses_large_calls = second.loses_large_calls,
            .leaving = second.leaving};
   // A process that has restarted may have fewer threads.
   const std::optional beyond = FrontendId::of(frontend.node(), first.threads);
@@ -77,6 +78,7 @@ void Doubt::update(const Signs& signs, Instant now) {
       2 * roll.present < std::max<std::size_t>(roll.needed, settings_.proxies);
   awaits_proxies_for_ =
       signs.slows_clock && most_are_absent ? std::optional(roll.awaited_for) : std::nullopt;
+  only_large_calls_are_lost_ = roll.any_loses_large_calls && !roll.any_loses_renewals;
   // A frontend that loses calls on its own link says nothing of the others.
   const bool is_down = gap > settings_.timing().outage || signs.log_is_down ||
                        (signs.loses_batches && roll.any_loses_renewals);
@@ -92,14 +94,16 @@ void Doubt::update(const Signs& signs, Instant now) {
   const bool proxies_are_gone =
       !was_paused && 2 * roll.remembered + (is_new_cluster_ ? roll.unseen : 0) < roll.needed;
   if (crowd_is_gone || proxies_are_gone) {
-    note_outage(kLongestSearch, kLongestSearch);
+    note_outage(kLongestSearch);
   } else if (is_down) {
     if (down_at_ < now - gap) {
       search_after_stall_ =
           down_at_ > now - gap - kSilence ? kSearchBetweenStalls : settings_.heartbeat_interval;
     }
     down_at_ = now;
-    note_outage(elapsed, search_after_stall_);
+    // Lost batches cut no client off, so they earn only as long a search as they have lasted.
+    note_outage(signs.log_is_down ? search_after_stall_
+                                  : std::min(search_left_ + elapsed, search_after_stall_));
   } else {
     // A search passes each dead address, and the sequencers', which clients may be unable to reach.
     // It takes one more step to arrive, and its frontend needs another to notice that it is late.
@@ -113,8 +117,8 @@ void Doubt::update(const Signs& signs, Instant now) {
   }
 }
 
-void Doubt::note_outage(Duration more, Duration most) {
-  search_left_ = std::max(search_left_, std::min(search_left_ + more, most));
+void Doubt::note_outage(Duration search) {
+  search_left_ = std::max(search_left_, search);
   backlog_left_ = SecondExtension::kYouth;
 }
 
@@ -139,6 +143,7 @@ Doubt::Roll Doubt::call_roll(bool slows_clock, Instant now) {
     const bool serves = is_heard(it) && it.in_service;
     roll.any_late |= serves && it.late;
     roll.any_loses_renewals |= is_heard(it) && it.loses_renewals;
+    roll.any_loses_large_calls |= is_heard(it) && it.loses_large_calls;
     if (frontend.node().role != Role::kProxy) continue;
     ++seen;
     if (awaited_for(it) <= 0ns) continue;

@@ -1,7 +1,7 @@
 // Whether some running holders may be unheard through no fault of their own. A sequencer doubts:
 //
 //   - while most of the frontends that clients depend on are silent, out of service or late;
-//   - while renewals are not saved, or a frontend has no way to this sequencer;
+//   - while renewals are not committed, or a frontend has no way to this sequencer;
 //   - while a crowd of holders has fallen silent all at once;
 //   - after an outage, while clients may still search for a frontend and any backlog lasts.
 //
@@ -32,7 +32,7 @@ class Doubt {
 
   // What the sequencer sees by itself.
   struct Signs {
-    bool log_is_down = false;      // It hears no majority, or nothing has been saved for long.
+    bool log_is_down = false;      // It hears no majority, or nothing has been committed for long.
     bool loses_batches = false;    // Some have lately become no-ops.
     bool lacks_frontends = false;  // One has no detour, or the sequencers' own are needed and fail.
     std::uint64_t renewers =
@@ -51,6 +51,8 @@ class Doubt {
   void note_new_cluster();  // Nobody holds a lease yet, so servers that start now end no outage.
 
   [[nodiscard]] Service service() const;
+  // Whether frontends keep losing calls, and none of those is like a renewal.
+  [[nodiscard]] bool only_large_calls_are_lost() const { return only_large_calls_are_lost_; }
   // For a successor, while most proxies are gone and that slows the clock.
   [[nodiscard]] std::optional<Duration> awaits_proxies_for() const { return awaits_proxies_for_; }
 
@@ -62,6 +64,7 @@ class Doubt {
     bool in_service = false;
     bool late = false;
     bool loses_renewals = false;
+    bool loses_large_calls = false;
     bool leaving = false;
   };
   struct Roll {
@@ -73,11 +76,12 @@ class Doubt {
     Duration awaited_for{};      // The longest that an absent one has left.
     bool any_late = false;       // Of all frontends.
     bool any_loses_renewals = false;
+    bool any_loses_large_calls = false;
   };
 
   [[nodiscard]] Roll call_roll(bool slows_clock, Instant now);
   [[nodiscard]] bool misses_crowd(std::uint64_t renewers, Duration elapsed, Instant now);
-  void note_outage(Duration more, Duration most);
+  void note_outage(Duration search);
 
   const Settings& settings_;
   absl::btree_map<FrontendId, Frontend> frontends_;
@@ -90,6 +94,7 @@ class Doubt {
   std::optional<Duration> awaits_proxies_for_;
 
   bool is_new_cluster_ = false;
+  bool only_large_calls_are_lost_ = false;
   bool is_strained_ = true;
   bool is_held_up_ = false;  // By an outage, or by its backlog.
   Instant down_at_ = Instant::min();

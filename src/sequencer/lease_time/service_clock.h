@@ -19,21 +19,22 @@ enum class Service : std::uint8_t {
 
 // The clock that a sequencer puts in its batches. It runs at full speed while anybody is served:
 //
-// - It stands still while nothing is saved and answered. The stamps of an outage are saved in the
+// - It stands still while nothing is committed and answered. The stamps of an outage are committed
+// in the
 //   end, and their readings would count against every lease. It also begins that way, or each
 //   session of an outage would take its share. Only slow disks are no outage, for 2 s.
-// - It skips a pause of this process. A sequencer that gets a moment of CPU now and then saves a
+// - It skips a pause of this process. A sequencer that gets a moment of CPU now and then commits a
 //   tick each time, but serves hardly any holder.
-// - Time is in doubt while the service is, and once the renewals' last save is too long ago.
+// - Time is in doubt while the service is, and once the renewals' last commit is too long ago.
 //
 // Before cluster version 4 a batch cannot say that it is in doubt. The clock then leaves that time
 // out instead, but for enough that a dead holder's lease passes on in a strain that never ends.
 class ServiceClock {
  public:
-  // Several ticks, so that a late save raises no doubt.
-  static constexpr Duration kRunsAfterSave = 95ms;
+  // Several ticks, so that a late commit raises no doubt.
+  static constexpr Duration kRunsAfterCommit = 95ms;
   // A longer wait for the disks is an outage.
-  static constexpr Duration kSlowestSave = 2s;
+  static constexpr Duration kSlowestCommit = 2s;
   static constexpr int kSlowdownBeforeVersion4 = 32;
 
   ServiceClock(Duration least_pause, Instant now)
@@ -41,24 +42,24 @@ class ServiceClock {
         since_(now),
         awake_since_(now),
         runs_until_(now),
-        answers_until_(now - kSlowestSave) {}
+        answers_until_(now - kSlowestCommit) {}
 
   [[nodiscard]] Duration read(Instant now) const { return reading_ + counted(now); }
-  [[nodiscard]] bool awaits_save(Instant now) const { return now > runs_until_; }
-  void note_save(Instant now) {
+  [[nodiscard]] bool awaits_commit(Instant now) const { return now > runs_until_; }
+  void note_commit(Instant now) {
     restart(now);
-    runs_until_ = now + kRunsAfterSave;
+    runs_until_ = now + kRunsAfterCommit;
     note_answer(now);
   }
   // A quorum has voted for a new slot. Its answer may come much later, when an outage has begun.
   void note_votes(Instant now) {
     restart(now);
-    votes_until_ = now + kRunsAfterSave;
+    votes_until_ = now + kRunsAfterCommit;
   }
   // Some slot is answered, though perhaps renewals are not.
   void note_answer(Instant now) {
     restart(now);
-    answers_until_ = now + kRunsAfterSave;
+    answers_until_ = now + kRunsAfterCommit;
   }
   // While it does, keys may be usable, so their graces run. That takes nothing from a lease.
   void set_hears_replicas(bool hears, Instant now) {
@@ -111,22 +112,22 @@ class ServiceClock {
     const Instant end =
         now - since_ > least_pause_ ? since_ + floor<std::chrono::milliseconds>(rest) : now;
     const Instant until = marks_doubt_
-                              ? std::min(answers_until_, votes_until_) + patience(awaits_disks_)
+                              ? std::min(answers_until_, votes_until_) + timeout(awaits_disks_)
                               : runs_until_;
     const bool is_slow = service_ == Service::kStrained && !marks_doubt_;
     return std::max(std::min({now, end, until}) - since_, 0ns) /
            (is_slow ? kSlowdownBeforeVersion4 : 1);
   }
   [[nodiscard]] Duration answering(Instant now) const {
-    const Instant until = answers_until_ + patience(hears_replicas_ || awaits_disks_);
+    const Instant until = answers_until_ + timeout(hears_replicas_ || awaits_disks_);
     return std::max(std::min(now, until) - since_, 0ns);
   }
-  [[nodiscard]] static Duration patience(bool has_cause) {
-    return has_cause ? kSlowestSave - kRunsAfterSave : 0ns;
+  [[nodiscard]] static Duration timeout(bool has_cause) {
+    return has_cause ? kSlowestCommit - kRunsAfterCommit : 0ns;
   }
   void restart(Instant now) {
     reading_ += counted(now);
-    has_doubt_ |= marks_doubt_ && (service_ != Service::kNormal || awaits_save(now));
+    has_doubt_ |= marks_doubt_ && (service_ != Service::kNormal || awaits_commit(now));
     answering_ += answering(now);
     if (now - since_ > least_pause_) awake_since_ = now;
     since_ = std::max(since_, now);

@@ -7,7 +7,7 @@
 #include "net/clock.h"
 #include "net/poller.h"
 #include "nopaxos/health/watchdog.h"
-#include "server/charter_in_use.h"
+#include "server/config_fingerprint_in_use.h"
 #include "server/operator_port.h"
 #include "server/process/log.h"
 #include "server/process/nameplate.h"
@@ -63,7 +63,7 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
 
   void heard(std::uint8_t index, const SequencerReport& report) {
     watchdog_.heard(index, report.status);
-    std::ignore = charter_.hear(report.process.charter);
+    std::ignore = config_fingerprint_.hear(report.process.config_fingerprint);
     if (report.peers.members > port_.addresses().config().members_version) {
       port_.send(nopaxos::sequencer_node(index), {.body = ReadMembers{}});
     }
@@ -127,7 +127,7 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
   void probe(nopaxos::Node node) override {
     ControllerReport us{setup_.report(port_.drops(), port_.keyring()), setup_.self().index,
                         sequencers_started_};
-    us.process.charter = charter_.get();
+    us.process.config_fingerprint = config_fingerprint_.get();
     port_.send(node, {.body = Inquire{us}});
   }
 
@@ -148,7 +148,7 @@ class ControllerServer final : nopaxos::Watchdog::Actions {
   }
 
   const Setup& setup_;
-  CharterInUse charter_{setup_.config};
+  ConfigFingerprintInUse config_fingerprint_{setup_.config};
   net::Poller poller_;
   OperatorPort port_;
   nopaxos::Watchdog watchdog_;

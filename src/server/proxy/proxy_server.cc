@@ -61,7 +61,8 @@ class ProxyServer final : PeerPort::Listener {
 
   // A proxy's key cannot ask for reports, but at version 1 no sequencer sends the identity.
   bool refuses_version_1(Instant now) {
-    if (peers_.keyring().began_at_version_3() || peers_.charter().is_identity()) return false;
+    if (peers_.keyring().began_at_version_3() || peers_.config_fingerprint().is_identity())
+      return false;
     if (refusals_.admit({.per_second = 1, .burst = 1}, now)) {
       log::error("the sequencers know of no cluster version that this release serves",
                  {{"advice", kOldClusterRemedy}});

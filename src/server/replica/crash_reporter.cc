@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/last_words.h"
-#include "leases/principal.h"
+#include "leases/operations/principal.h"
 #include "nopaxos/execution.h"
 
 namespace tidelock::server {

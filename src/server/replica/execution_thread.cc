@@ -9,7 +9,8 @@
 namespace tidelock::server {
 namespace {
 
-// Each report wakes the loop. Results then leave in trains, and wait about a hundred microseconds.
+// Each report wakes the loop. Results then leave in GSO batches, and wait about a hundred
+// microseconds.
 constexpr unsigned kJobsPerUrgentReport = 16;
 constexpr unsigned kJobsPerReport = 64;
 

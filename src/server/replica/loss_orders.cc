@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "leases/admission/validation.h"
 #include "leases/records/record_store.h"
-#include "leases/validation.h"
 #include "protocol/parsed_batch.h"
 #include "server/process/log.h"
 #include "storage/checksum.h"
@@ -30,9 +30,9 @@ void read_entry(leases::TailReader& reader, const nopaxos::Entry& entry) {
   for_each_request(entry, [&](const nopaxos::Request& request) { reader.read(request); });
 }
 
-// The state has all the saved writes up to here. A leader's may have unsaved ones too.
+// The state has all the committed writes up to here. A leader's may have uncommitted ones too.
 Slot applied(const nopaxos::ReplicaStatus& status) {
-  return std::max(std::min(status.executed, status.standing.sync_point), status.trimmed);
+  return std::max(std::min(status.executed, status.hard_state.sync_point), status.trimmed);
 }
 
 }  // namespace
@@ -126,7 +126,7 @@ void LossOrders::begin_history(const AcceptLoss& order) {
 // If that has halted the source, its tail begins there, and may have left memory.
 void LossOrders::read_tail(Slot after, Instant now) {
   const nopaxos::ReplicaStatus status = replica_.status();
-  const bool is_executing = status.executed < status.standing.sync_point && !status.halted;
+  const bool is_executing = status.executed < status.hard_state.sync_point && !status.halted;
   const bool is_of_later_history = replica_.origin() > after;
   if ((attempt_.is_source || is_of_later_history) && (is_executing || status.rebuilding)) return;
   if (is_of_later_history) {
@@ -140,7 +140,7 @@ void LossOrders::read_tail(Slot after, Instant now) {
   if (!attempt_.reader) {
     attempt_.start = attempt_.is_source ? applied(status) : std::max(after, status.trimmed);
     attempt_.read = attempt_.start;
-    attempt_.reader.emplace(replica_.saved_config());
+    attempt_.reader.emplace(replica_.committed_config());
   }
   leases::TailReader& reader = *attempt_.reader;
   const Slot last = std::min(status.end, attempt_.read + kSlotsReadPerOrder);

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "leases/machine/lease_machine.h"
-#include "leases/tail.h"
+#include "leases/tails/tail.h"
 #include "nopaxos/replica/replica.h"
 #include "server/reports.h"
 #include "storage/repair/repair.h"

@@ -13,10 +13,15 @@ Duration StallLog::Probe::waited(Progress progress, Instant now) {
   return 0s;
 }
 
+std::optional<Duration> StallLog::Probe::took(Progress progress, Instant now) const {
+  return awaited_ && progress.done >= *awaited_ ? std::optional(now - since_) : std::nullopt;
+}
+
 std::optional<log::Fields> StallLog::observe(const Turn& turn) {
   const Instant now = turn.ended;
+  if (const std::optional took = wal_.took(turn.wal, turn.polled)) syncs_.add(*took);
   longest_turn_ = std::max(longest_turn_, now - turn.due);
-  longest_sync_ = std::max(longest_sync_, journal_.waited(turn.journal, turn.polled));
+  longest_sync_ = std::max(longest_sync_, wal_.waited(turn.wal, turn.polled));
   longest_execution_ = std::max(longest_execution_, execution_.waited(turn.execution, turn.polled));
   if (now < period_ends_) return std::nullopt;
   period_ends_ = now + kPeriod;

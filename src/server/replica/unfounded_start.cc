@@ -1,7 +1,7 @@
 #include "server/replica/unfounded_start.h"
 
 #include "leases/logged_limits.h"
-#include "leases/requests.h"
+#include "leases/operations/requests.h"
 #include "net/entropy.h"
 #include "server/serial.h"
 #include "wire/codec.h"

@@ -24,7 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // A process that has just died keeps its lock until the kernel has finished its last write.
-constexpr Duration kLockPatience = 2s;
+constexpr Duration kLockTimeout = 2s;
 
 net::Descriptor opened(int result, const fs::path& path) {
   if (result < 0 && errno == EACCES) {
@@ -51,7 +51,7 @@ Directory::Directory(fs::path path) : path_(std::move(path)) {
         path_.string());
   }
   descriptor_ = opened(::open(path_.c_str(), O_DIRECTORY | O_CLOEXEC), path_);
-  const Instant deadline = net::now() + kLockPatience;
+  const Instant deadline = net::now() + kLockTimeout;
   while (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {
     if (net::now() > deadline) {
       throw Error("another process is using {}; stop it, or choose another data directory",
@@ -137,6 +137,11 @@ bool Directory::reaches_end(const std::string& file, off_t end) const {
   return end >= known(file).size;
 }
 
+bool Directory::ends_at(const std::string& file, off_t offset) const {
+  const Written written = known(file);
+  return written.descriptor && written.size == offset;
+}
+
 void Directory::require_size(const std::string& file) const {
   const Written written = known(file);
   struct stat status {};
@@ -162,7 +167,7 @@ std::optional<ByteView> Directory::read_page(const std::string& file, off_t offs
   const int opened = try_open(file, O_RDONLY);
   if (opened < 0) return std::nullopt;
   const net::Descriptor descriptor(opened, "open " + file);
-  // A cached page would slow the journal's next write.
+  // A cached page would slow the WAL's next write.
   ::fcntl(descriptor.get(), F_SETFL, O_DIRECT);
   const std::span<char> page = buffer.room(kPage);
   const ssize_t got = ::pread(descriptor.get(), page.data(), kPage, offset);

@@ -37,6 +37,7 @@ class Directory {
   // A write that reaches the known end of its file would give a truncated file its size back. So
   // the size is checked before such a write, and the page just before it is read back afterwards.
   [[nodiscard]] bool reaches_end(const std::string& file, off_t end) const;
+  [[nodiscard]] bool ends_at(const std::string& file, off_t offset) const;
   void require_size(const std::string& file) const;
   void require_page_before(const std::string& file, off_t offset) const;
   // From the disk, into `buffer`. Nothing if the read fails.
@@ -68,7 +69,7 @@ class Directory {
   struct Written {
     std::shared_ptr<net::Descriptor> descriptor;  // It keeps the inode's number from being reused.
     off_t size = 0;
-    std::array<Page, 2> last_pages{};  // Two, since the journal writes its last page again.
+    std::array<Page, 2> last_pages{};  // Two, since the WAL writes its last page again.
   };
 
   [[nodiscard]] Written known(const std::string& file) const;

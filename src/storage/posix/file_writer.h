@@ -17,11 +17,13 @@ class FileWriter {
 
  private:
   void open(const std::string& file, bool sync_each_write);
+  void set_appending(bool on);
 
   const Directory& directory_;
   std::string file_;  // The one that is open.
   bool syncs_each_write_ = false;
   net::Descriptor descriptor_;
+  bool appending_ = false;     // It has O_APPEND, so the kernel ignores a write's offset.
   bool created_file_ = false;  // Since the directory was last synced.
   PageBuffer buffer_;
 };

@@ -75,7 +75,7 @@ void TamperCheck::read_back_samples() {
     lock.unlock();
     const bool differs = differs_on_disk(sample);
     lock.lock();
-    // The journal may have begun to reuse the file during the read.
+    // The WAL may have begun to reuse the file during the read.
     if (differs && std::ranges::count(samples_, sample.ticket, &Sample::ticket) > 0) {
       directory_.fail_as_changed(sample.file, "overwritten");
     }

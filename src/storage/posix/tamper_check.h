@@ -18,13 +18,13 @@ namespace tidelock::storage {
 // been synced. It has a thread of its own, so that no write waits for it.
 //
 // A file that is overwritten in place keeps its inode and its size. So the thread also reads back
-// two pages that the journal wrote lately, which an older copy cannot have.
+// two pages that the WAL wrote lately, which an older copy cannot have.
 class TamperCheck {
  public:
   explicit TamperCheck(const Directory& directory);
   ~TamperCheck();
 
-  // For each of the journal's writes, before it begins.
+  // For each of the WAL's writes, before it begins.
   void note_write(const DiskWrite& write, Ticket ticket);
   void note_finished(Ticket ticket) { finished_.store(ticket, std::memory_order_release); }
   void require_intact() const;  // Throws an Error, for ever, once it has found a change.

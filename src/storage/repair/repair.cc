@@ -11,8 +11,8 @@ using nopaxos::Slot;
 namespace {
 
 // An accepted loss, or a view that has made this replica a newcomer, has no use for what it had.
-bool is_given_up(const nopaxos::Standing& earlier, const nopaxos::ReplicaStatus& status) {
-  const nopaxos::Standing& present = status.standing;
+bool is_given_up(const nopaxos::HardState& earlier, const nopaxos::ReplicaStatus& status) {
+  const nopaxos::HardState& present = status.hard_state;
   if (status.entering != Slot{}) return true;
   const auto is_earlier_disk = [&](nopaxos::Generation each) {
     return each.value == earlier.generation.value;
@@ -43,7 +43,7 @@ void Repair::receive(nopaxos::Node from, const nopaxos::Message& message, Instan
   nopaxos::for_each_item(request->slots, [&](std::uint64_t slot) {
     const nopaxos::LoggedEntry* logged = work_->log.find({slot});
     if (logged == nullptr || Slot{slot} <= replica_.log().end()) return;
-    network_.send(from, nopaxos::LogEntry{logged->prefix.mark, /*saved=*/false, logged->entry});
+    network_.send(from, nopaxos::LogEntry{logged->prefix.mark, /*committed=*/false, logged->entry});
   });
 }
 
@@ -59,11 +59,11 @@ bool Repair::advance(Instant now) {
   if (now - led_at_ < timing_.donor_timeout) return false;
   begin_once(now);
   const std::optional<LastWrite>& last_write = work_->last_write;
-  if (!last_write || is_given_up(last_write->standing, status) ||
+  if (!last_write || is_given_up(last_write->hard_state, status) ||
       replica_.origin() > last_write->log.origin) {
     return false;
   }
-  if (mend_if_complete(*last_write, status.standing)) return true;
+  if (mend_if_complete(*last_write, status.hard_state)) return true;
   fetching_ = true;
   work_->fetch.advance(peers_, own_snapshot().mark.slot, now);
   return false;
@@ -88,8 +88,8 @@ std::vector<const nopaxos::Entry*> Repair::beyond_damage(Slot slot, Instant now)
   return readable;
 }
 
-bool Repair::mend_if_complete(LastWrite last_write, const nopaxos::Standing& present) {
-  if (!storage_.journal().ready() || storage_.snapshots().publishing()) return false;
+bool Repair::mend_if_complete(LastWrite last_write, const nopaxos::HardState& present) {
+  if (!storage_.wal().ready() || storage_.snapshots().publishing()) return false;
   const nopaxos::Prefix own = own_snapshot();
   const nopaxos::FetchedSnapshot* fetched = nullptr;
   if (!work_->log.is_completed_by(own)) {
@@ -97,7 +97,7 @@ bool Repair::mend_if_complete(LastWrite last_write, const nopaxos::Standing& pre
     if (fetched == nullptr || fetched->prefix.mark.slot < own.mark.slot) return false;
   }
   const nopaxos::Prefix& base = fetched != nullptr ? fetched->prefix : own;
-  last_write.standing.promised = std::max(last_write.standing.promised, present.promised);
+  last_write.hard_state.promised = std::max(last_write.hard_state.promised, present.promised);
   storage_.mend(last_write, fetched, work_->log.entries_after(base));
   return true;
 }

@@ -48,7 +48,7 @@ class Repair {
 
   void begin_once(Instant now);
   [[nodiscard]] nopaxos::Prefix own_snapshot() const;
-  [[nodiscard]] bool mend_if_complete(LastWrite last_write, const nopaxos::Standing& present);
+  [[nodiscard]] bool mend_if_complete(LastWrite last_write, const nopaxos::HardState& present);
 
   Storage& storage_;
   const nopaxos::Replica& replica_;

@@ -1,4 +1,5 @@
-// The events of an election, beside its beliefs, which oneBeliever checks like any others:
+// The events of an election, beside its local validities, which oneValidHolder checks like any
+// others:
 //
 //	campaign  a candidate known as Value won the term Token, or zero if it heard of none
 //	resign    the term Presented was given up
@@ -14,7 +15,7 @@ func observersAgree(h History) error {
 	for _, e := range h.all("campaign") {
 		candidates[e.Value] = e
 	}
-	beliefs := h.where(func(e *Event) bool { return e.Op == "belief" && e.Name == "election" })
+	validities := h.where(func(e *Event) bool { return e.Op == "belief" && e.Name == "election" })
 	past := h.where(func(e *Event) bool {
 		return e.Op == "campaign" || e.Op == "resign" || e.Op == "leader"
 	}).sorted(byEnded)
@@ -28,9 +29,9 @@ func observersAgree(h History) error {
 				}
 			}
 		}
-		next := sort.Search(len(beliefs), func(i int) bool { return beliefs[i].Sent > seen.Sent })
-		if next > 0 && beliefs[next-1].Ended >= seen.Ended && beliefs[next-1].Token != seen.Token {
-			return broken("an observer missed the one who was leading", beliefs[next-1], seen)
+		next := sort.Search(len(validities), func(i int) bool { return validities[i].Sent > seen.Sent })
+		if next > 0 && validities[next-1].Ended >= seen.Ended && validities[next-1].Token != seen.Token {
+			return broken("an observer missed the one who was leading", validities[next-1], seen)
 		}
 		if seen.Token == 0 {
 			continue

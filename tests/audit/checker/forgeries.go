@@ -162,7 +162,7 @@ func swapTokens(h History) History {
 		changing(late, func(e *Event) { e.Token = early.Token })
 }
 
-func believeTooLong(h History) History {
+func claimValidityTooLong(h History) History {
 	exclusive := map[string]*Event{}
 	next := h.all("belief").first(func(e *Event) bool {
 		if exclusive[e.Name] == nil && e.Limit == 1 {

@@ -1,4 +1,4 @@
-// The promises of docs/gangs.md. oneBeliever judges the beliefs in members.
+// The promises of docs/gangs.md. oneValidHolder judges the local validities in members.
 
 package main
 

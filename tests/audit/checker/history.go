@@ -15,16 +15,16 @@ import (
 // Most events are calls: acquire, redeem, renew, release, transfer, revoke, validate and get.
 // A renew with no TTL stands for all that a library's keep-alives did to one lease. The others are
 //
-//	belief    from Sent to Ended, a client took the lease Token to be safe
-//	progress  from Sent on, the service had no excuse; the demand was met or given up at Ended
-//	census    after all other calls, HolderCount names were in use under the prefix Name;
-//	          each also appears as a get
-//	change    Watcher was told of Revision, which is about Token; if that is new, it is in Holders;
-//	          it Ends a lease or a ticket, or none
-//	mirrored  at Revision, a mirror had these Tokens under Name
-//	outage    from Sent to Ended, no replica ran; the lease on Name was granted before, and left to expire
-//	overdue   by Sent, lease time had run for three TTLs since a running client dropped its lease on Name
-//	fault     for the reader
+//	       belief      from Sent to Ended, a client took the lease Token to be safe
+//		progress  from Sent on, the service had no excuse; the demand was met or given up at Ended
+//		census    after all other calls, HolderCount names were in use under the prefix Name;
+//		          each also appears as a get
+//		change    Watcher was told of Revision, which is about Token; if that is new, it is in Holders;
+//		          it Ends a lease or a ticket, or none
+//		mirrored  at Revision, a mirror had these Tokens under Name
+//		outage    from Sent to Ended, no replica ran; the lease on Name was granted before, and left to expire
+//		overdue   by Sent, lease time had run for three TTLs since a running client dropped its lease on Name
+//		fault     for the reader
 //
 // These are for successors.go:
 //
@@ -46,26 +46,33 @@ import (
 //	put, put_unknown, put_refused  a put; if it Swaps, Presented was its if_revision
 //	record_read, record_change     a list, or Watcher, showed the record with the version Revision
 //
+// These are for version_4.go:
+//
+//	pair_read       a list showed the records in Holders, which only ever change together
+//	anchor_read     an answer showed HolderCount of an anchor's Size records; it cannot expire before SafeUntil
+//	anchor_deleted  a watcher saw HolderCount of them deleted at the revision Token
+//	pool            a call with the count HolderCount was granted Tokens
+//
 // A history for P7 and P8 has no calls, but
 //
-//	holder      from Sent on, the process Client held HolderCount leases, which its library renews
-//	held        at Sent, Client's lease on Name was safe until SafeUntil
-//	lost        at Sent, Client had learned that the service had ended its lease on Name
-//	fault       from Sent to Ended; beliefs may lapse in an Outage; in a flood, calls were Refused
-//	starved     from Sent to Ended, a thread of the holder or server Client waited for a CPU
-//	succession  a holder renewed for the last time at Sent; the live waiter, behind WaiterCount dead
-//	            ones, got Token at Ended
-//	answered    at Sent, the client of the live waiter for Name got an answer to an urgent call
+//		holder      from Sent on, the process Client held HolderCount leases, which its library renews
+//		held        at Sent, Client's lease on Name was safe until SafeUntil
+//		lost        at Sent, Client had learned that the service had ended its lease on Name
+//	       fault       from Sent to Ended; local validities may lapse in an Outage; in a flood, calls were Refused
+//		starved     from Sent to Ended, a thread of the holder or server Client waited for a CPU
+//		succession  a holder renewed for the last time at Sent; the live waiter, behind WaiterCount dead
+//		            ones, got Token at Ended
+//		answered    at Sent, the client of the live waiter for Name got an answer to an urgent call
 //
 // A trial (tests/promises) has calls and holders, and
 //
-//	trial   at Sent, the first event; the cluster's max_ttl is TTLMillis
-//	probe   a large write and a large read by Client, with the default timeouts
-//	demand  from Sent to Ended, the service promised what Name says: see trials.go
-//	loss    from Sent to Ended, saved writes were lost, and the operator went on without them
-//	return  from Sent to Ended, the operator went back to the disks from before a loss
-//	roll    from Sent to Ended, while the holders ran, their names were read; each that was in use is `listed`
-//	abandoned  there was no service at the end, and so no census
+//		trial   at Sent, the first event; the cluster's max_ttl is TTLMillis
+//		probe   a large write and a large read by Client, with the default timeouts
+//		demand  from Sent to Ended, the service promised what Name says: see trials.go
+//	       loss    from Sent to Ended, committed writes were lost, and the operator went on without them
+//		return  from Sent to Ended, the operator went back to the disks from before a loss
+//		roll    from Sent to Ended, while the holders ran, their names were read; each that was in use is `listed`
+//		abandoned  there was no service at the end, and so no census
 type Event struct {
 	Op          string
 	Name        string
@@ -121,7 +128,7 @@ func (e *Event) done() bool { return e.Outcome == "done" }
 // Whether it asks for a new token.
 func (e *Event) claims() bool { return e.Op == "acquire" || e.Op == "redeem" || e.Op == "transfer" }
 
-// Whether it may have had an effect that its caller never learned of. A waiter may win its turn
+// Whether it may have had an effect that its caller never learned of. A waiter may win its offer
 // too late, give it back and win another.
 func (e *Event) doubtful() bool {
 	return e.Outcome == "unknown" || e.Outcome == "too_late" || e.Waits && e.done()

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Every belief must be back this soon after an outage.
+// Every local validity must be back this soon after an outage.
 const recovery = 5 * time.Second
 
 // A heldStep is two samples of one lease, one after the other. The lease was safe for `reserve` longer
@@ -159,7 +159,8 @@ func (r holders) totals() string {
 		len(r.last), len(r.steps), lost, inOutages, ofStarved, others)
 }
 
-// The first sample of a lease, and a second that comes `late` after the first one's belief ended.
+// The first sample of a lease, and a second that comes `late` after the first one's local validity
+// ended.
 func forgedLapse(h History, late time.Duration) (forged History, lapse int64) {
 	before := h.first(func(e *Event) bool { return e.Op == "held" })
 	return History{before}.with(before, func(after *Event) {

@@ -25,16 +25,19 @@ var promises = append([]promise{
 	{"a dropped lease expires", droppedLeasesExpire, []forgery{keepDroppedLease}},
 	{"P6 a margin for drift", marginsKept, []forgery{dropMargin}},
 	{"P6 tokens rise", tokensRise, []forgery{reuseToken, swapTokens}},
-	{"P6 one believer", oneBeliever, []forgery{believeTooLong}},
+	{"P6 one believer", oneValidHolder, []forgery{claimValidityTooLong}},
 	{"observers see the leader", observersAgree, []forgery{seeFormerLeader, seeStranger, seeNobody}},
+}, append(recordPromises, schedulingPromises...)...)
+
+var recordPromises = []promise{
 	{"records are what was put", recordsAreWhatWasPut, []forgery{tearValue, disownPut, putTwice}},
 	{"records keep one order", recordsKeepOneOrder, []forgery{losePut}},
 	{"a swap binds", swapsBind, []forgery{ignoreRevision}},
 	{"watchers of records miss nothing", recordWatchersMissNothing, []forgery{skipVersion}},
-}, schedulingPromises...)
+}
 
 var schedulingPromises = []promise{
-	{"an adoption leaves no gap", adoptionsLeaveNoGap, []forgery{keepTokenOfABeliever, admitRivalInBetween}},
+	{"an adoption leaves no gap", adoptionsLeaveNoGap, []forgery{keepTokenOfAValidHolder, admitRivalInBetween}},
 	{"a value changes", valuesChange, []forgery{showOldValue}},
 	{"a cordon refuses grants", cordonsRefuseGrants, []forgery{grantInCordon}},
 	{"a condition binds", conditionsBind, []forgery{ignoreCondition}},
@@ -191,14 +194,14 @@ func tokensRise(h History) error {
 }
 
 // At no moment do more clients believe in a name than one of their limits allows.
-func oneBeliever(h History) error {
-	for _, beliefs := range h.all("belief").byName() {
-		var believers History
-		for _, belief := range beliefs {
-			believers = append(believers.where(func(e *Event) bool { return e.Ended > belief.Sent }), belief)
-			for _, believer := range believers {
-				if len(believers) > believer.Limit {
-					return broken("beliefs overlap", believers...)
+func oneValidHolder(h History) error {
+	for _, validities := range h.all("belief").byName() {
+		var holders History
+		for _, validity := range validities {
+			holders = append(holders.where(func(e *Event) bool { return e.Ended > validity.Sent }), validity)
+			for _, holder := range holders {
+				if len(holders) > holder.Limit {
+					return broken("beliefs overlap", holders...)
 				}
 			}
 		}

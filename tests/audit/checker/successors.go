@@ -1,4 +1,5 @@
-// The promises of docs/scheduling.md. oneBeliever judges the beliefs of adopters and preemptors.
+// The promises of docs/scheduling.md. oneValidHolder judges the local validities of adopters and
+// preemptors.
 
 package main
 
@@ -54,7 +55,9 @@ func conditionsBind(h History) error {
 	})
 }
 
-func keepTokenOfABeliever(History) History { return History{{Op: "adopted", Presented: 1, Token: 1}} }
+func keepTokenOfAValidHolder(History) History {
+	return History{{Op: "adopted", Presented: 1, Token: 1}}
+}
 
 func admitRivalInBetween(History) History {
 	return History{{Op: "adopted", Presented: 1, Token: 3}, {Op: "admitted", Token: 2}}

@@ -45,7 +45,7 @@ func droppedLeasesExpire(h History) error {
 	return nil
 }
 
-// No belief reaches into the margin that is there for the drift of clocks.
+// No local validity reaches into the margin that is there for the drift of clocks.
 func marginsKept(h History) error {
 	for _, e := range h.where(func(e *Event) bool { return e.SafeUntil != 0 && e.Op != "renew" }) {
 		if e.SafeUntil > e.Ended+int64(e.ttl()-e.ttl()/100-time.Millisecond) {

@@ -42,6 +42,6 @@ func keepUnknownGrant(History) History {
 		{Op: "census", Sent: 2}, {Op: "get", Name: kept, Outcome: "done", Sent: 2}}
 }
 
-func believeInNothing(History) History {
+func claimNoValidity(History) History {
 	return History{{Op: "held"}, {Op: "roll", Sent: 1, Ended: 2}, {Op: "held", Sent: 3, SafeUntil: 4}}
 }

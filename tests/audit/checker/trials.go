@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// Those who take these names record their beliefs and tokens, but not all of their calls.
+// Those who take these names record their local validities and tokens, but not all of their calls.
 const duty = "duty/"
 
 // These hold between one loss and the next.
@@ -25,7 +25,7 @@ var eraPromises = []promise{
 var lastingPromises = []promise{
 	{name: "P6 a margin for drift", check: marginsKept},
 	{name: "P6 tokens rise", check: tokensRise},
-	{name: "P6 one believer", check: oneBeliever},
+	{name: "P6 one believer", check: oneValidHolder},
 	{"forked jobs share no lease", forksShareNothing, []forgery{overlapOf("fork")}},
 	{"a job dies before its lease passes on", jobsDieFirst, []forgery{overlapOf("run")}},
 	{"work is cancelled in time", workIsCancelled, []forgery{overlapOf("go-work"), overlapOf("python-work")}},
@@ -61,7 +61,7 @@ func judgeTrial(h History) (status int) {
 	if len(h.all("abandoned")) == 0 {
 		judge(promise{name: "P1 nothing saved is lost", check: nothingLost}, eras[len(eras)-1])
 		judge(promise{"what an unknown call won is given back", unknownIsGivenBack, []forgery{keepUnknownGrant}}, h)
-		judge(promise{"the service has what its holders believe in", beliefsAreBacked, []forgery{believeInNothing}}, h)
+		judge(promise{"the service has what its holders believe in", validitiesAreBacked, []forgery{claimNoValidity}}, h)
 	}
 	if len(h.all("overdue")) > 0 {
 		judge(promise{"a dropped lease expires", droppedLeasesExpire, []forgery{keepDroppedLease}}, h)
@@ -71,6 +71,11 @@ func judgeTrial(h History) (status int) {
 	}
 	if len(h.all("adopted")) > 0 {
 		for _, p := range schedulingPromises {
+			judge(p, h)
+		}
+	}
+	if len(h.all("put")) > 0 {
+		for _, p := range version4Promises {
 			judge(p, h)
 		}
 	}
@@ -195,9 +200,10 @@ func unknownIsGivenBack(h History) error {
 	return nil
 }
 
-// Nobody contends for the holders' names, so oneBeliever cannot see a library that extends a belief
-// which no keep-alive has renewed. A lease that was safe after the roll call must be on the roll.
-func beliefsAreBacked(h History) error {
+// Nobody contends for the holders' names, so oneValidHolder cannot see a library that extends a
+// local validity which no keep-alive has renewed. A lease that was safe after the roll call must be
+// on the roll.
+func validitiesAreBacked(h History) error {
 	roll, listed := h.all("roll")[0], h.all("listed").byName()
 	for name, samples := range h.all("held").byName() {
 		first, last := samples[0], samples[len(samples)-1]
@@ -209,13 +215,13 @@ func beliefsAreBacked(h History) error {
 	return nil
 }
 
-// Whether a belief of one of these clients was still going on when another began.
+// Whether a local validity of one of these clients was still going on when another began.
 func overstays(h History, clients ...string) error {
-	for _, beliefs := range h.all("belief").byName() {
-		for i, belief := range beliefs {
+	for _, validities := range h.all("belief").byName() {
+		for i, validity := range validities {
 			for _, client := range clients {
-				if belief.Client == client && i+1 < len(beliefs) && beliefs[i+1].Sent < belief.Ended {
-					return broken("it went on in another's lease", belief, beliefs[i+1])
+				if validity.Client == client && i+1 < len(validities) && validities[i+1].Sent < validity.Ended {
+					return broken("it went on in another's lease", validity, validities[i+1])
 				}
 			}
 		}

@@ -6,7 +6,7 @@
 #include <span>
 #include <string_view>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "audit/recorder/dice.h"
 
 namespace tidelock::audit {

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "base/error.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "net/clock.h"
 #include "net/inbox.h"
 #include "protocol/client_messages.h"

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "admin/trust_order.h"
+#include "admin/recovery/trust_order.h"
 #include "audit/nemesis/disks.h"
 #include "audit/nemesis/episode.h"
 #include "audit/recorder/recorder.h"

@@ -5,7 +5,7 @@
 #include <functional>
 #include <list>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "audit/nemesis/cpu_waits.h"
 #include "audit/nemesis/hostile_runner.h"
 #include "audit/nemesis/nemesis.h"
@@ -30,10 +30,10 @@ class Steady {
   static constexpr Duration kSyncTime = 4ms;
 
   enum class Kind : std::uint8_t {
-    kFailure,  // No belief may lapse.
+    kFailure,  // No local validity may lapse.
     kAttack,   // The same, and it tries to delay the handover.
     kFlood,    // An attack, and the frontends must be unable to serve it all.
-    kOutage,   // Beliefs may lapse, but no lease may expire.
+    kOutage,   // Local validities may lapse, but no lease may expire.
   };
   struct Fault {
     std::string name;

@@ -3,7 +3,7 @@
 
 #include "audit/nemesis/steady.h"
 #include "bench/run/starver.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "net/clock.h"
 #include "wire/codec.h"
 

@@ -69,7 +69,7 @@ void time_a_succession(const Succession& succession, History& history) {
   record["safe_until"] = nanoseconds(lease.safe_until());
   std::ignore = lease.detach();
 
-  // The waiters die as late as they can, when the line has had no time to notice.
+  // The waiters die as late as they can, when the wait queue has had no time to notice.
   const std::jthread killer([&] {
     std::this_thread::sleep_for(renewed + kTtl - 500ms - Clock::now());
     for (const server::Process& process : doomed) process.signal(SIGKILL);

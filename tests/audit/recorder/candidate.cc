@@ -24,11 +24,11 @@ void serve_a_term(Client& client, History& history, Dice& dice) {
   if (!office) return;
 
   for (auto spans = 1 + dice.below(4); spans > 0; --spans) {
-    Record belief = begin("belief");
+    Record validity = begin("belief");
     const std::int64_t until = nanoseconds(office->safe_until());
     dice.sleep_up_to(100ms);
-    belief.update({{"token", office->token()}, {"limit", 1}, {"ended", std::min(now(), until)}});
-    if (belief["sent"] < belief["ended"]) history.add(belief);
+    validity.update({{"token", office->token()}, {"limit", 1}, {"ended", std::min(now(), until)}});
+    if (validity["sent"] < validity["ended"]) history.add(validity);
   }
   Record resignation = begin("resign");
   if (!office->resign().wait()) return;

@@ -11,9 +11,9 @@ namespace {
 using namespace std::chrono_literals;
 
 // The spans for which the library said that a lease was safe.
-class Belief {
+class LocalValidity {
  public:
-  Belief(const Held& held, History& history) : held_(held), history_(history) { refresh(); }
+  LocalValidity(const Held& held, History& history) : held_(held), history_(history) { refresh(); }
 
   void refresh() {
     const std::int64_t until = nanoseconds(held_.lease.safe_until());
@@ -74,7 +74,7 @@ LeaseOptions Contender::terms() {
 void Contender::contend() {
   const unsigned number = dice_.below(kNames);
   LeaseOptions options = terms();
-  if (dice_.one_in(3) && number < kNamesWithLines) options.wait = dice_.between(5ms, 200ms);
+  if (dice_.one_in(3) && number < kNamesWithWaiters) options.wait = dice_.between(5ms, 200ms);
   if (auto held = witness_.acquire(name(number), options)) use(std::move(*held));
 }
 
@@ -102,7 +102,7 @@ void Contender::keep() {
 
 void Contender::use(Held held) {
   const bool abandon = dice_.one_in(25);  // As a holder that dies, or is cut off, believing.
-  const Claim claim = believe_in(std::move(held), abandon);
+  const Claim claim = start_validity(std::move(held), abandon);
   if (abandon) return;
 
   if (!dice_.one_in(6)) {
@@ -117,8 +117,8 @@ void Contender::use(Held held) {
   if (dice_.one_in(8)) witness_.validate(claim);
 }
 
-Claim Contender::believe_in(Held held, bool abandon) {
-  Belief belief(held, witness_.history());
+Claim Contender::start_validity(Held held, bool abandon) {
+  LocalValidity validity(held, witness_.history());
   for (auto steps = dice_.below(5); steps > 0; --steps) {
     dice_.sleep_up_to(dice_.one_in(60) ? 300ms : 2ms);
     const auto choice = dice_.below(40);
@@ -131,9 +131,9 @@ Claim Contender::believe_in(Held held, bool abandon) {
     } else {
       witness_.renew(held, choice < 20 ? 100ms : held.claim.terms.ttl);
     }
-    belief.refresh();
+    validity.refresh();
   }
-  abandon ? belief.let_lapse() : belief.end(now());
+  abandon ? validity.let_lapse() : validity.end(now());
   held.claim.handle = held.lease.detach();
   return held.claim;
 }

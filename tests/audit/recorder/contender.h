@@ -17,7 +17,7 @@ class Contender {
 
  private:
   static constexpr unsigned kNames = 12;
-  static constexpr unsigned kNamesWithLines = 3;  // Waiters blur what a refusal proves.
+  static constexpr unsigned kNamesWithWaiters = 3;  // Waiters blur what a refusal proves.
 
   static std::string name(unsigned number);
   LeaseOptions terms();
@@ -26,7 +26,7 @@ class Contender {
   void contend_for_two();
   void keep();
   void use(Held held);
-  Claim believe_in(Held held, bool abandon);
+  Claim start_validity(Held held, bool abandon);
 
   Witness& witness_;
   Dice dice_;

@@ -15,7 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void believe(const Held& held, Millis length, History& history) {
+void extend_validity(const Held& held, Millis length, History& history) {
   const std::int64_t since = now();
   const std::int64_t until = nanoseconds(held.lease.safe_until());
   std::this_thread::sleep_for(length);
@@ -31,9 +31,10 @@ void believe(const Held& held, Millis length, History& history) {
 
 void job(const std::filesystem::path& config_file, const std::optional<Held>& inherited,
          History& history) {
-  if (inherited) believe(*inherited, 10ms, history);  // It must not be safe.
+  if (inherited) extend_validity(*inherited, 10ms, history);  // It must not be safe.
   Witness witness({config_file}, history);
-  if (const auto held = witness.acquire("duty/fork", {.ttl = 3s})) believe(*held, 600ms, history);
+  if (const auto held = witness.acquire("duty/fork", {.ttl = 3s}))
+    extend_validity(*held, 600ms, history);
 }
 
 }  // namespace
@@ -54,7 +55,7 @@ void fork_jobs(const std::filesystem::path& config_file, const std::filesystem::
         ::_exit(0);
       }
       if (::setns(home, CLONE_NEWPID) != 0) throw std::runtime_error("no way back");
-      if (own) believe(*own, 200ms, history);
+      if (own) extend_validity(*own, 200ms, history);
     }
     while (::wait(nullptr) > 0) continue;
   }

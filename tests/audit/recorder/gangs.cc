@@ -12,8 +12,8 @@ struct GangLife {
   static constexpr Millis kTtl = 400ms;
   static constexpr std::uint64_t kFleet = 120;
 
-  // Beliefs in every member would swamp the history, so all recorders note the same few.
-  void believe(const Gang& gang, const Lease& lease, Millis at_most) const {
+  // Local validities in every member would swamp the history, so all recorders note the same few.
+  void extend_validity(const Gang& gang, const Lease& lease, Millis at_most) const {
     const Clock::time_point until = lease.safe_until();
     const Clock::time_point from = Clock::now();
     Record holders = Record::array();
@@ -58,7 +58,7 @@ struct GangLife {
     }
     Result<Gang> gang = lease->acquire_gang(names, {.wait = dice.one_in(3) ? 0s : 1s}).wait();
     while (gang && dice.one_in(2)) {
-      believe(gang.value(), lease.value(), 1ms);
+      extend_validity(gang.value(), lease.value(), 1ms);
       Result<Handle> ticket = lease->transfer().wait();
       if (!ticket) return;
       validate_after_its_end(gang.value());
@@ -67,7 +67,7 @@ struct GangLife {
     }
     if (!gang) return;
     const bool drops = dice.one_in(4);
-    believe(gang.value(), lease.value(), drops ? kTtl : 1ms);
+    extend_validity(gang.value(), lease.value(), drops ? kTtl : 1ms);
     if (drops) {
       std::ignore = lease->detach();
     } else if (lease->release().wait()) {

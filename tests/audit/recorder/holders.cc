@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Millis kHolderTtl = 3s;
-constexpr Millis kBeliefSampleInterval = 20ms;
+constexpr Millis kValiditySampleInterval = 20ms;
 
 class WatchedLease {
  public:
@@ -63,7 +63,7 @@ void hold_leases(const std::filesystem::path& config_file, const Holding& holdin
     // So that some client's renewal is always due.
     if (holding.clients > 1) std::this_thread::sleep_for(kHolderTtl / 3 / holding.clients);
   }
-  const timespec interval{.tv_nsec = std::chrono::nanoseconds(kBeliefSampleInterval).count()};
+  const timespec interval{.tv_nsec = std::chrono::nanoseconds(kValiditySampleInterval).count()};
   for (bool last = false; !last;) {
     last = ::sigtimedwait(&stop, nullptr, &interval) > 0;
     for (WatchedLease& lease : leases) lease.sample(last);

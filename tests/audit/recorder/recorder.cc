@@ -21,12 +21,12 @@ using namespace std::chrono_literals;
 constexpr int kContendersPerClient = 3;
 // Impatient clients make the rare endings common: not executed, and unknown.
 constexpr std::array<Millis, 3> kTimeouts{3ms, 60ms, 2s};
-constexpr auto kPatience = 60s;
+constexpr auto kTimeout = 60s;
 constexpr Millis kOutage = 1500ms;
 
 // False if `attempt` never succeeded.
 bool persist(auto attempt) {
-  for (const auto limit = Clock::now() + kPatience; Clock::now() < limit;) {
+  for (const auto limit = Clock::now() + kTimeout; Clock::now() < limit;) {
     if (attempt()) return true;
     std::this_thread::sleep_for(20ms);
   }

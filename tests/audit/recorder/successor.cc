@@ -22,10 +22,10 @@ struct Dynasty {
     record.update({{"token", token}, {"ended", now()}});
     history.add(record);
   }
-  void believe(const Lease& lease, Clock::time_point until) const {
-    Record belief = begin("belief");
-    belief.update({{"token", lease.token()}, {"limit", 1}, {"ended", nanoseconds(until)}});
-    if (belief["sent"] < belief["ended"]) history.add(belief);
+  void extend_validity(const Lease& lease, Clock::time_point until) const {
+    Record validity = begin("belief");
+    validity.update({{"token", lease.token()}, {"limit", 1}, {"ended", nanoseconds(until)}});
+    if (validity["sent"] < validity["ended"]) history.add(validity);
   }
 
   // An adoption waits through any outage, but the recorder must end when it is told to.
@@ -46,7 +46,7 @@ struct Dynasty {
       end(begin("hand_off", old.token()));
       std::ignore = old.hand_off().wait();
     } else {
-      believe(old, old.safe_until());
+      extend_validity(old, old.safe_until());
       std::ignore = old.detach();
     }
     if (how == 2) return await(next.preempt(name, {.ttl = kTtl, .wait = 2s}, old.token()));
@@ -90,7 +90,7 @@ struct Dynasty {
         clients[2].acquire(name, {.ttl = kTtl, .wait = dice.one_in(2) ? 2s : 0s});
     for (std::size_t turn = 1; turn <= 3 && lease; ++turn) {
       lease = succeed(lease.value(), clients.at(turn % 2));
-      if (lease) believe(lease.value(), std::min(lease->safe_until(), Clock::now() + 1ms));
+      if (lease) extend_validity(lease.value(), std::min(lease->safe_until(), Clock::now() + 1ms));
       std::this_thread::sleep_for(2ms);
     }
     if (lease) change_value(lease.value(), clients[0]);

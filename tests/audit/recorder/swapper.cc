@@ -22,7 +22,7 @@ class Swapper {
     const std::string key = "record/" + std::to_string(dice_.below(4));
     const std::uint64_t roll = dice_.below(10);
     if (roll < 5) return put(key);
-    if (roll < 8) return list(roll == 7 ? KeyRange::all() : KeyRange::only(key));
+    if (roll < 8) return list(roll == 7 ? KeyRange::prefix("record/") : KeyRange::only(key));
     watch();
   }
 
@@ -61,7 +61,7 @@ class Swapper {
 
   void watch() {
     if (!watch_) {
-      Result<RecordWatch> begun = space_.watch(KeyRange::all()).wait();
+      Result<RecordWatch> begun = space_.watch(KeyRange::prefix("record/")).wait();
       if (!begun) return;
       watch_ = begun.value();
       watcher_ = history_.unique_word();

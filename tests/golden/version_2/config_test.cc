@@ -4,7 +4,7 @@
 #include "config/tuning.h"
 #include "golden/golden.h"
 #include "golden/samples.h"
-#include "server/charter.h"
+#include "server/config_fingerprint.h"
 
 namespace tidelock::config {
 namespace {
@@ -48,7 +48,7 @@ TEST(Golden, AConfigurationFileWithEveryKey) {
   EXPECT_EQ(format(config, kGoldenFile), text);
 
   golden::Listing out("identity.txt");
-  out.add("charter", server::charter_of(config));
+  out.add("charter", server::config_fingerprint_of(config));
   out.add("identity", server::identity_of(config));
   out.add("disk_owner", server::owner_of(config, golden::sample_keyring(), 6).identity);
 }

@@ -6,9 +6,9 @@
 
 #include "base/overloaded.h"
 #include "golden/dice.h"
-#include "leases/gang_names.h"
-#include "leases/relay.h"
-#include "leases/streams.h"
+#include "leases/admission/gang_names.h"
+#include "leases/operations/relay.h"
+#include "leases/streams/streams.h"
 
 namespace tidelock::leases {
 
@@ -86,7 +86,8 @@ class Fleet : Dice {
   // Mostly a handle of the kind that the operation needs.
   Handle handle(std::deque<Handle>& kind) {
     if (one_in(30)) return {pick(kind).token + 1, secret()};
-    return pick(one_in(6) ? *std::array{&leases_, &places_, &tickets_, &passing_}[below(4)] : kind);
+    return pick(one_in(6) ? *std::array{&leases_, &waiters_, &tickets_, &passing_}[below(4)]
+                          : kind);
   }
   Handle lease() { return one_in(5) ? pick(gangs_).lease : handle(leases_); }
 
@@ -94,9 +95,9 @@ class Fleet : Dice {
     const std::uint64_t what = below(100);
     if (what < 24) return acquire(one_in(3) ? 0ms : up_to(6000));
     if (what < 26) return AcquireAll{{{name(), {1}}, {name(), {1}}}, terms()};
-    if (what < 40) return Confirm{handle(places_)};
+    if (what < 40) return Confirm{handle(waiters_)};
     if (what < 46) return Renew{lease(), one_in(2) ? ttl() : 0ms};
-    if (what < 58) return Release{one_in(4) ? handle(places_) : lease()};
+    if (what < 58) return Release{one_in(4) ? handle(waiters_) : lease()};
     if (what < 62) return Transfer{lease(), secret()};
     if (what < 67) return Redeem{handle(tickets_), secret(), ttl(), value()};
     if (what < 71) return HandOff{lease()};
@@ -104,7 +105,7 @@ class Fleet : Dice {
     if (what < 84) return SetValue{lease(), value()};
     if (what < 86) return Cordon{name(), value()};
     if (what < 91) return Uncordon{cordoned_.size() > 1 ? cordoned_.back() : name()};
-    if (what < 93) return ClearLine{name()};
+    if (what < 93) return ClearWaitQueue{name()};
     const Condition held = one_in(3) ? Condition{name(), lease().token} : pick(held_);
     const std::optional victim = one_in(2) ? std::optional(held.token) : std::nullopt;
     if (what < 96) return Revoke{held.name, victim};
@@ -173,8 +174,8 @@ class Fleet : Dice {
   Transcript::Client& client_for(const LeaseOperation& operation) {
     const bool needs_admin = std::visit(
         []<class Kind>(const Kind&) {
-          return std::constructible_from<std::variant<Revoke, ClearLine, Cordon, Uncordon, Preempt>,
-                                         Kind>;
+          return std::constructible_from<
+              std::variant<Revoke, ClearWaitQueue, Cordon, Uncordon, Preempt>, Kind>;
         },
         operation);
     return one_in(8) != needs_admin ? admin_ : pick(clients_);
@@ -210,9 +211,9 @@ class Fleet : Dice {
     const Result result = learn(relay.operation, write(client_for(relay.operation), relay));
     if (!std::holds_alternative<Queued>(result) && !std::holds_alternative<AdoptionPending>(result))
       return;
-    relay.operation = Confirm{places_.back()};
+    relay.operation = Confirm{waiters_.back()};
     if (GOLDEN_VERSION >= 3 && one_in(3)) relay.key->salt = {};
-    if (one_in(5)) relay.operation = Release{places_.back()};
+    if (one_in(5)) relay.operation = Release{waiters_.back()};
     if (!std::holds_alternative<Queued>(result)) relay.operation = Adopt{passing_.back(), secret()};
     learn(relay.operation, write(pick(clients_), relay));
   }
@@ -229,7 +230,7 @@ class Fleet : Dice {
                                 name = preempt.acquire.name;
                                 return preempt.acquire.secret;
                               },
-                              [](const Confirm& confirm) { return confirm.place.secret; },
+                              [](const Confirm& confirm) { return confirm.waiter.secret; },
                               [](const Transfer& transfer) { return transfer.ticket_secret; },
                               [](const Redeem& redeem) { return redeem.secret; },
                               [](const Adopt& adopt) { return adopt.secret; },
@@ -250,7 +251,7 @@ class Fleet : Dice {
               }
             },
             [&](const Queued& queued) {
-              remember(places_, {queued.place, secret}, 10);
+              remember(waiters_, {queued.waiter, secret}, 10);
             },
             [&](const Transferred& moved) {
               remember(tickets_, {moved.ticket, secret}, 2);
@@ -319,10 +320,10 @@ class Fleet : Dice {
                       one_in(10) ? few(4) : 0};
     for (int i = 0; i < 2; ++i) {
       request.joins.push_back({Seat(below(4)), lease()});
-      request.joins.push_back({Seat(4 + below(4)), handle(places_)});
+      request.joins.push_back({Seat(4 + below(4)), handle(waiters_)});
     }
     request.leases = {char(one_in(2) ? 0x0f : below(256))};
-    request.places = {char(one_in(2) ? 0xf0 : below(256))};
+    request.waiters = {char(one_in(2) ? 0xf0 : below(256))};
     ask(client, request);
   }
 
@@ -399,7 +400,7 @@ class Fleet : Dice {
   Seen seen_;
   Transcript::Client admin_;
   std::deque<Transcript::Client> clients_;
-  std::deque<Handle> leases_{Handle{}}, places_{Handle{}}, tickets_{Handle{}};
+  std::deque<Handle> leases_{Handle{}}, waiters_{Handle{}}, tickets_{Handle{}};
   std::deque<Handle> passing_{Handle{}};  // These are handed off, or are being adopted.
   std::deque<Condition> held_{Condition{"a/a"}};
   std::deque<Bytes> cordoned_;

@@ -48,7 +48,7 @@ TEST(Golden, MessagesOfReadsAndStreams) {
   out.add<Message>(
       "ReadBatch",
       ReadBatch{
-          .session = {1}, .number = {2}, .saved = kMark, .wanted = 3, .requests = "requests"});
+          .session = {1}, .number = {2}, .committed = kMark, .wanted = 3, .requests = "requests"});
   out.add<Message>(
       "ReadResults",
       ReadResults{.session = {1}, .number = {2}, .slot = {3}, .answered = 4, .outputs = "outputs"});
@@ -62,7 +62,7 @@ TEST(Golden, MessagesOfReadsAndStreams) {
   out.add<Message>("Fetch", Upstream{.body = fetch});
   out.add<Message>(
       "FetchRequest",
-      FetchRequest{.session = {1}, .frontend = frontend, .saved = kMark, .fetch = fetch});
+      FetchRequest{.session = {1}, .frontend = frontend, .committed = kMark, .fetch = fetch});
   out.add<Message>(
       "FetchResult",
       FetchResult{.session = {1}, .frontend = frontend, .slot = {2}, .fetched = fetched});

@@ -1,10 +1,10 @@
 // The bytes of the requests, results and streams' records that cluster version 2 adds.
 #include "golden/golden.h"
 #include "golden/samples.h"
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
+#include "leases/admission/secrets.h"
 #include "leases/logged_limits.h"
-#include "leases/secrets.h"
-#include "leases/streams.h"
+#include "leases/streams/streams.h"
 
 namespace tidelock::leases {
 namespace {
@@ -60,7 +60,7 @@ TEST(Golden, Requests) {
                              .group = 4,
                              .joins = {{.seat = 5, .handle = kHandle}},
                              .leases = "leases",
-                             .places = "places"});
+                             .waiters = "places"});
   add("ReadRange",
       ReadRange{
           .subject = Subject::kNames, .prefix = "prefix", .after = "after", .until = "until"});
@@ -70,8 +70,8 @@ TEST(Golden, Requests) {
   add("ReadGang", ReadGang{.name = "name", .first = 1, .count = 2});
   out.add("LeaseOperation", std::vector<LeaseOperation>{
                                 Renew{}, Acquire{}, AcquireAll{}, Confirm{}, Release{}, Transfer{},
-                                Redeem{}, Revoke{}, ClearLine{}, HandOff{}, Adopt{}, SetValue{},
-                                Cordon{}, Uncordon{}, Preempt{}, GangStep{}});
+                                Redeem{}, Revoke{}, ClearWaitQueue{}, HandOff{}, Adopt{},
+                                SetValue{}, Cordon{}, Uncordon{}, Preempt{}, GangStep{}});
   out.add_values("Subject", {Subject::kChanges, Subject::kNames, Subject::kHolders});
 
   GangPlan plan;
@@ -97,9 +97,9 @@ TEST(Golden, Results) {
                                  .newest = {2},
                                  .more = true,
                                  .records = "records"});
-  out.add<Result>(
-      "Inspected",
-      Inspected{.lease = {"name"}, .holders = {kActor}, .waiters = {{.place = {1}, .by = kActor}}});
+  out.add<Result>("Inspected", Inspected{.lease = {"name"},
+                                         .holders = {kActor},
+                                         .waiters = {{.waiter = {1}, .by = kActor}}});
   const Action action{
       .number = 1, .kind = "kind", .subject = "subject", .detail = "detail", .by = kActor};
   out.add<Result>(

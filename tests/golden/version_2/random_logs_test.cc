@@ -17,7 +17,7 @@ TEST_P(GoldenLog, AFleetSendsEveryRequestAndGetsEveryResult) {
   EXPECT_EQ(std::ssize(fleet.seen().operations), golden::kOperations);
   EXPECT_EQ(fleet.seen().results.size(), 34U);
   EXPECT_EQ(fleet.seen().failures.size(), 9U);
-  // From version 3 on, a gang joins each line as its names arrive.
+  // From version 3 on, a gang joins each wait queue as its names arrive.
   const bool joins_late = GOLDEN_VERSION == 2;
   EXPECT_EQ(fleet.seen().gang_stages.contains(std::size_t(GangStage::kJoining)), joins_late);
   EXPECT_EQ(fleet.seen().gang_stages.size(), joins_late ? 7U : 6U);

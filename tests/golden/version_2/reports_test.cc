@@ -41,7 +41,7 @@ std::vector<Report> sample_reports() {
                                           .watchers = 5,
                                           .stream_datagrams = 6,
                                           .pushes_repeated = 7}};
-  nopaxos::ReplicaStatus replica{.standing = golden::kStanding,
+  nopaxos::ReplicaStatus replica{.hard_state = golden::kHardState,
                                  .group = golden::kGroup,
                                  .differs_from = {true},
                                  .fingerprint_mismatches = 2,
@@ -67,7 +67,7 @@ std::vector<Report> sample_reports() {
       BackupReport{.chunk = "chunk"},
       ProxyReport{.process = process, .frontend = frontend, .peers = peers},
       MembersReport{.news = {{1}, {2}, golden::sample_members()}},
-      ConfigReport{.config = golden::sample_config(), .saved = true, .settled = false}};
+      ConfigReport{.config = golden::sample_config(), .committed = true, .settled = false}};
   using enum nopaxos::ConfigRefusal;
   for (const auto refusal : {kNotLeader, kUnderWay, kStale, kNoMajority, kUnsupported}) {
     reports.emplace_back(ConfigReport{.settled = true, .refusal = refusal});

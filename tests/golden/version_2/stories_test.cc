@@ -109,16 +109,16 @@ TEST_P(GoldenLog, ReceiptsOfWaitsPreemptionsAndAdoptions) {
   for (const LeaseOperation& first : {LeaseOperation(acquire), LeaseOperation(Preempt{acquire})}) {
     for (const std::string_view ending : {"granted", "given up", "cleared", "lapsed", "unmet"}) {
       const Handle held = story.acquire(story.owner, "name", 1s);
-      const Handle place = story.win(story.admin, keyed(++key, first));
+      const Handle waiter = story.win(story.admin, keyed(++key, first));
       // The retry comes through another gateway, while the notices go to the first.
       story.write(gateway, keyed(key, first, 2));
-      story.write(gateway, keyed(key, Confirm{place}, 2));
-      if (ending == "given up") story.write(story.admin, keyed(key, Release{place}));
-      if (ending == "cleared") story.write(story.admin, ClearLine{"name"});
+      story.write(gateway, keyed(key, Confirm{waiter}, 2));
+      if (ending == "given up") story.write(story.admin, keyed(key, Release{waiter}));
+      if (ending == "cleared") story.write(story.admin, ClearWaitQueue{"name"});
       story.ticks(ending == "lapsed" ? 60 : 11, 100ms);
-      Relay confirm = keyed(key, Confirm{place}, 2);
+      Relay confirm = keyed(key, Confirm{waiter}, 2);
       if (ending == "unmet") confirm.condition = {"name", held.token};
-      for (const Relay& relay : {confirm, keyed(key, Release{place}), keyed(key, first, 3)}) {
+      for (const Relay& relay : {confirm, keyed(key, Release{waiter}), keyed(key, first, 3)}) {
         story.write(gateway, relay);
       }
       story.look("name");
@@ -170,17 +170,17 @@ TEST_P(GoldenLog, OperatorsActOnCrowdedNames) {
   const Preempt preempt{{"name", kStorySecret, {1s}, 10s}};
   for (const Operation& action :
        std::initializer_list<Operation>{Revoke{"name"}, preempt, Relay{preempt, {}, {}, "user"},
-                                        ClearLine{"name"}, Cordon{"name"}}) {
+                                        ClearWaitQueue{"name"}, Cordon{"name"}}) {
     for (const int crowd : {1, 2, 32, 33, 300}) {
       for (int i = 0; i < 2 * crowd; ++i) {
         const Terms terms{3s, i < crowd ? kShared : kExclusive};
         story.write(story.owner, Relay{Acquire{"name", kStorySecret, terms, 4s}, {}, {}, "user"});
       }
       for (int times = 0; times < 2; ++times) {
-        const Handle place = story.win(story.admin, action);
+        const Handle waiter = story.win(story.admin, action);
         story.look("name");
         story.ticks(16, 100ms);
-        story.write(story.rival, Confirm{place});
+        story.write(story.rival, Confirm{waiter});
         story.look("name");
       }
       story.write(story.admin, Uncordon{"name"});
@@ -254,10 +254,10 @@ TEST_P(GoldenLog, NewRequestsAtAndBeyondEachBound) {
       story.write(story.admin, operation);
     }
     const auto beat = [&](std::uint64_t number, std::size_t joins, std::size_t leases,
-                          std::size_t places) {
+                          std::size_t waiters) {
       return KeepAlive{
-          story.admin.id,       {number}, {}, 0, {joins, {255, lease}}, Bytes(leases, '\xff'),
-          Bytes(places, '\xff')};
+          story.admin.id,        {number}, {}, 0, {joins, {255, lease}}, Bytes(leases, '\xff'),
+          Bytes(waiters, '\xff')};
     };
     for (const Request& request : std::initializer_list<Request>{
              beat(1 - over, 0, 0, 0), beat(2, 48 + over, 0, 0), beat(3, 0, 32 + over, 0),
@@ -300,7 +300,7 @@ TEST_P(GoldenLog, KeepAlivesOfManySeatsAndALongLine) {
       const Bytes name = waits ? "0/0" : fmt::format("{}/{}", group, seat);
       request.joins.push_back(
           {seat, story.win(story.owner, Relay{Acquire{name, kStorySecret, {1s}, 1min}})});
-      add_seat(waits ? request.places : request.leases, seat);
+      add_seat(waits ? request.waiters : request.leases, seat);
     }
   }
   for (std::size_t round = 0; round < 40; ++round) {

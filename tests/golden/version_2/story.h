@@ -3,8 +3,8 @@
 
 #include "golden/samples.h"
 #include "golden/transcript.h"
-#include "leases/gang_names.h"
-#include "leases/streams.h"
+#include "leases/admission/gang_names.h"
+#include "leases/streams/streams.h"
 
 namespace tidelock::leases {
 
@@ -26,7 +26,7 @@ class Story : public Transcript {
     return limits;
   }
 
-  // The handle of the lease or place that the operation wins, or one with no token.
+  // The handle of the lease or waiter that the operation wins, or one with no token.
   Handle win(Client& client, const Operation& operation) {
     Result result = write(client, operation);
     if (const auto* recorded = std::get_if<Recorded>(&result)) {
@@ -34,7 +34,7 @@ class Story : public Transcript {
     }
     const auto token_in = [](const auto& won) {
       if constexpr (requires { won.token; }) return won.token;
-      if constexpr (requires { won.place; }) return won.place;
+      if constexpr (requires { won.waiter; }) return won.waiter;
       if constexpr (requires { won.ticket; }) return won.ticket;
       return Token{};
     };
@@ -178,28 +178,29 @@ inline std::vector<GangEvent> events_from_others() {
         story.write(story.admin, operation(name));
     };
   };
-  return {{"the lease is revoked",
-           [](Story& story, StoryGang& gang) { story.write(story.admin, Revoke{gang.job}); }},
-          {"members are revoked", on_both_ends([](const Bytes& name) { return Revoke{name}; })},
-          {"lines are cleared", on_both_ends([](const Bytes& name) { return ClearLine{name}; })},
-          {"members are cordoned", on_both_ends([](const Bytes& name) { return Cordon{name}; })},
-          {"members are preempted", on_both_ends([](const Bytes& name) {
-             return Preempt{{name, kStorySecret, {1s}, 5s}};
-           })},
-          {"later waiters", on_both_ends([](const Bytes& name) {
-             return Acquire{name, kStorySecret, {1s}, 5s};
-           })},
-          {"later callers that do not wait", on_both_ends([](const Bytes& name) {
-             return Acquire{name, kStorySecret, {1s}};
-           })},
-          {"later gangs of another principal", [](Story& story, StoryGang&) {
-             for (const auto& [first, wait] : {std::pair(0, 0s), {1, 5s}, {900, 0s}}) {
-               StoryGang later(story, story.admin, fmt::format("later/{}", first), first, 2);
-               later.begin(wait);
-               later.fill();
-               later.confirm_beyond(GangStage::kEnding);
-             }
-           }}};
+  return {
+      {"the lease is revoked",
+       [](Story& story, StoryGang& gang) { story.write(story.admin, Revoke{gang.job}); }},
+      {"members are revoked", on_both_ends([](const Bytes& name) { return Revoke{name}; })},
+      {"lines are cleared", on_both_ends([](const Bytes& name) { return ClearWaitQueue{name}; })},
+      {"members are cordoned", on_both_ends([](const Bytes& name) { return Cordon{name}; })},
+      {"members are preempted", on_both_ends([](const Bytes& name) {
+         return Preempt{{name, kStorySecret, {1s}, 5s}};
+       })},
+      {"later waiters", on_both_ends([](const Bytes& name) {
+         return Acquire{name, kStorySecret, {1s}, 5s};
+       })},
+      {"later callers that do not wait", on_both_ends([](const Bytes& name) {
+         return Acquire{name, kStorySecret, {1s}};
+       })},
+      {"later gangs of another principal", [](Story& story, StoryGang&) {
+         for (const auto& [first, wait] : {std::pair(0, 0s), {1, 5s}, {900, 0s}}) {
+           StoryGang later(story, story.admin, fmt::format("later/{}", first), first, 2);
+           later.begin(wait);
+           later.fill();
+           later.confirm_beyond(GangStage::kEnding);
+         }
+       }}};
 }
 
 inline Relay keyed(std::uint64_t key, const LeaseOperation& operation, std::uint64_t salt = 1) {

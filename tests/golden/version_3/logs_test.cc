@@ -117,13 +117,13 @@ TEST_P(GoldenLog, AKeyedWaitJoinsAgainOnceItsPlaceHasEnded) {
       const Handle held = story.acquire(story.owner, "name", 90s);
       LeaseOperation first = acquire;
       if (kind > 0) first = Preempt{acquire, kind == 1 ? std::nullopt : std::optional(held.token)};
-      const Handle place = story.win(story.admin, keyed(++key, first));
-      if (then == "cleared") story.write(story.admin, ClearLine{"name"});
+      const Handle waiter = story.win(story.admin, keyed(++key, first));
+      if (then == "cleared") story.write(story.admin, ClearWaitQueue{"name"});
       if (then == "free" || then == "replaced") story.write(story.owner, Release{held});
       story.ticks(then == "cleared" ? 1 : 700, 100ms);
       if (then == "replaced") story.acquire(story.rival, "name", 5s);
       if (then == "cordoned") story.write(story.admin, Cordon{"name"});
-      story.write(story.admin, keyed(key, Confirm{place}, kNoSalt.value));
+      story.write(story.admin, keyed(key, Confirm{waiter}, kNoSalt.value));
       const Handle second = story.win(story.admin, keyed(key, first, 2));
       story.write(story.admin, keyed(key, Confirm{second}, kNoSalt.value));
       story.write(story.admin, keyed(key, first, 3));
@@ -269,11 +269,11 @@ TEST_P(GoldenLog, RequestsMeetWorkThatIsOverdue) {
   story.ticks(50, 100ms);
   story.checkpoint("lines are full of ended gangs");
 
-  std::vector<Handle> places;
+  std::vector<Handle> waiters;
   for (int i = 0; i < 300; ++i) {
     const Bytes name = fmt::format("held/{}", i);
     story.acquire(story.owner, name, 10s);
-    places.push_back(story.win(story.rival, Acquire{name, kStorySecret, {1s}, 4s}));
+    waiters.push_back(story.win(story.rival, Acquire{name, kStorySecret, {1s}, 4s}));
   }
   StoryGang expiring(story, story.owner, "expiring", 0, 600);
   bring_to(GangStage::kHeld, story, expiring);
@@ -281,8 +281,8 @@ TEST_P(GoldenLog, RequestsMeetWorkThatIsOverdue) {
   story.slot(100ms - 1us);
   story.write(story.owner, Transfer{expiring.lease, kStorySecret});
   story.slot(1us);
-  for (auto place = places.rbegin(); place != places.rend(); ++place)
-    story.write(story.rival, Confirm{*place});
+  for (auto waiter = waiters.rbegin(); waiter != waiters.rend(); ++waiter)
+    story.write(story.rival, Confirm{*waiter});
   story.checkpoint("places and a gang at work end in one slot");
   golden::expect_as_recorded("log-overdue.txt", story.text());
 }

@@ -1,7 +1,7 @@
 // The bytes of the requests, extensions, orders and reports that release 0.4.0 adds.
 #include "golden/golden.h"
 #include "golden/version_2/samples.h"
-#include "leases/requests.h"
+#include "leases/operations/requests.h"
 #include "server/reports.h"
 #include "wire/protobuf.h"
 

@@ -13,7 +13,9 @@ def start_acquiring(trial):
     """Gives the file of those calls. The census shows what each of them did."""
     trial.start_clients()
     author = trial.clients.record("backlog", [*PYTHON, RECORDER / "backlog.py"])
-    return trial.history / f"{author}.jsonl"
+    record = trial.history / f"{author}.jsonl"
+    lab.need(lab.within(30, record.exists), "the backlog's recorder did not start")
+    return record
 
 
 def backlogs(trial):

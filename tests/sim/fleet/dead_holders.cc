@@ -27,7 +27,7 @@ void DeadHolders::take_next() {
   };
 }
 
-// In an overload the waiter may get into the line only after the deadline.
+// In an overload the waiter may get into the wait queue only after the deadline.
 void DeadHolders::await(const Bytes& name) {
   const CallPtr wait = world_.random.pick(waiters_)->acquire(name, {.ttl = 1h, .wait = 1h});
   wait->on_queued = [this, name, deadline = world_.now() + kTtl] {

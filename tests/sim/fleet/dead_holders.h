@@ -34,7 +34,7 @@ class DeadHolders {
   World& world_;
   ClientHost& holder_;
   std::vector<ClientHost*> waiters_;
-  std::map<Bytes, TrueTime> awaited_;  // The deadlines of those whose waiter is in line.
+  std::map<Bytes, TrueTime> awaited_;  // The deadlines of those whose waiter is in the wait queue.
   std::vector<Handover> handovers_;
   std::uint64_t names_ = 0;
   bool stopped_ = false;

@@ -1,4 +1,4 @@
-// Scenarios in which one machine, or one site, fails. No belief may lapse in any of them.
+// Scenarios in which one machine, or one site, fails. No local validity may lapse in any of them.
 #include "sim/fleet/run.h"
 #include "sim/fleet/scenario.h"
 

@@ -129,7 +129,7 @@ void Fleet::release_after(Duration time, ClientHost& host, std::weak_ptr<client:
   world_.timeline.after(time, [this, &host, renewing, weak = std::move(holding)] {
     const std::shared_ptr held = weak.lock();
     if (!held || stopped_) return;
-    if (renewing && !held->believes(host.clock().read(world_.now()))) {
+    if (renewing && !held->is_valid(host.clock().read(world_.now()))) {
       return release_after(1s, host, weak, renewing);
     }
     offer(host, host.release(*held));
@@ -139,8 +139,8 @@ void Fleet::release_after(Duration time, ClientHost& host, std::weak_ptr<client:
 
 Bytes Fleet::new_name(std::string_view prefix) { return fmt::format("{}/{}", prefix, ++names_); }
 
-Fleet::Beliefs Fleet::beliefs() const {
-  Beliefs all;
+Fleet::Validities Fleet::validities() const {
+  Validities all;
   for (const auto& [host, call] : kept_) {
     all.watched += call->granted();
     all.lapsed += call->worst_standing >= Standing::kLapsed;
@@ -153,7 +153,7 @@ Fleet::Beliefs Fleet::beliefs() const {
 bool Fleet::no_lease_is_in_doubt() const {
   return std::ranges::all_of(kept_, [](const Kept& kept) {
     const Call& call = *kept.call;
-    return !call.granted() || call.holdings[0].expired() || kept.host->believes(call) ||
+    return !call.granted() || call.holdings[0].expired() || kept.host->is_valid(call) ||
            call.worst_standing == Standing::kLost;
   });
 }

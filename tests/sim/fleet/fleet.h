@@ -22,11 +22,11 @@ class Fleet {
   static constexpr Duration kWaitBeforeMoving = 40ms;
   static constexpr int kCopiesBeforeMoving = 3;
 
-  struct Beliefs {
+  struct Validities {
     std::uint64_t watched = 0;
     std::uint64_t lapsed = 0;   // At any time, those that expired included.
     std::uint64_t expired = 0;  // Although the holder was running.
-    // The least that was left of any belief when its renewal ended.
+    // The least that was left of any local validity when its renewal ended.
     Duration least_margin = kTtl;
   };
 
@@ -46,7 +46,7 @@ class Fleet {
   [[nodiscard]] std::uint64_t failed_calls() const {
     return tally_.failed() + keepers_tally_.failed();
   }
-  [[nodiscard]] Beliefs beliefs() const;
+  [[nodiscard]] Validities validities() const;
   // Whether each kept lease is either believed or known to have expired.
   [[nodiscard]] bool no_lease_is_in_doubt() const;
   [[nodiscard]] std::size_t open_calls() const;

@@ -9,7 +9,8 @@ namespace {
 constexpr Duration kAfterAnOutage = 5s;
 constexpr std::uint64_t kFrontendsOfARoute = 3;
 
-// Beliefs run out, and calls time out. A dead holder's lease is late by the outage's length.
+// Local validities run out, and calls time out. A dead holder's lease is late by the outage's
+// length.
 void allow_an_outage(FleetRun& run, Duration length) {
   run.allow() = {.lapses = true, .timeouts = true, .passing_on = length + 2s};
 }

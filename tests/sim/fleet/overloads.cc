@@ -45,9 +45,9 @@ void cold_start(FleetRun& run) {
   run.expect_normal_within(kAfterOverload, 2s);
 }
 
-// The journals hold about 24 s of the peak. So once they are half full, the sequencer allows about
-// the peak's rate, and 5 s later about half of it.
-void small_journals(Plan& plan) {
+// The WALs hold about 24 s of the peak. So once they are half full, the sequencer allows about the
+// peak's rate, and 5 s later about half of it.
+void small_wals(Plan& plan) {
   constexpr std::size_t kBytesPerRunner = 24 * 600;
   const std::size_t bytes = kBytesPerRunner * plan.fleet->runners;
   plan.layout.max_segments = 16;
@@ -117,7 +117,7 @@ std::span<const Scenario> overloads() {
       {"burst-6-thin", burst<6>, thin_frontends},
       {"lasting-overload", overload_for_long},
       {"starved-replicas", starve_the_replicas},
-      {"back-pressure", hold_snapshots_up, small_journals},
+      {"back-pressure", hold_snapshots_up, small_wals},
       {"cold-start", cold_start},
       {"flood-of-calls", flood<Flood::Kind::kNewCalls>, hosts_to_scale},
       {"flood-of-urgent-calls", flood<Flood::Kind::kFalselyUrgent>, hosts_to_scale},

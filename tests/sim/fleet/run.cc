@@ -123,9 +123,9 @@ bool FleetRun::is_normal(TrueTime from) const {
 void FleetRun::expect_normal_within(Duration bound, Duration watched) {
   constexpr Duration kStep = 50ms;
   const TrueTime began = now();
-  const Duration patience = bound + watched + kProgressBound;
+  const Duration timeout = bound + watched + kProgressBound;
   Duration normal_after{};
-  for (Duration at{}; at + kObservation <= std::max(bound, normal_after) + watched && at < patience;
+  for (Duration at{}; at + kObservation <= std::max(bound, normal_after) + watched && at < timeout;
        at += kStep) {
     const TrueTime judged_at = began + at + kObservation + std::max(kNormalLatency, 2 * calm_p99_);
     cluster_.run_for(judged_at - now());
@@ -194,15 +194,16 @@ FleetReport FleetRun::finish() {
   while (!settled() && now() < end + kProgressBound) cluster_.run_for(100ms);
   expect(settled(), "every call ends, and every lease is renewed or passed on");
 
-  const Fleet::Beliefs beliefs = fleet_.beliefs();
+  const Fleet::Validities validities = fleet_.validities();
   const std::uint64_t incomplete = fleet_.failed_calls() + fleet_.open_calls();
   const Duration passing_on = dead_holders_.longest_delay();
   Duration beyond_outages{};
   for (const auto& [taken_at, passed_at, delay] : dead_holders_.handovers()) {
     beyond_outages = std::max(beyond_outages, delay - fleet_.tally().outage(taken_at, passed_at));
   }
-  expect(beliefs.expired == 0, "no running holder's lease expires", beliefs.expired);
-  expect(beliefs.lapsed == 0 || allowed_.lapses, "a running holder stays safe", beliefs.lapsed);
+  expect(validities.expired == 0, "no running holder's lease expires", validities.expired);
+  expect(validities.lapsed == 0 || allowed_.lapses, "a running holder stays safe",
+         validities.lapsed);
   expect(incomplete == 0 || allowed_.timeouts, "every call is completed", incomplete);
   expect(passing_on <= allowed_.passing_on, "a dead holder's lease passes on in time", passing_on,
          allowed_.passing_on);
@@ -211,8 +212,8 @@ FleetReport FleetRun::finish() {
   return {fmt::format("p50={:.1f}ms p99={:.1f}ms lapsed={} expired={} of={} margin={:.2f}s "
                       "incomplete={} normal={:.2f}s sent={:.2f} received={:.2f} passed_on={:.2f}s "
                       "beyond_outages={:.2f}s views={}",
-                      calm_p50_ / 1.0ms, calm_p99_ / 1.0ms, beliefs.lapsed, beliefs.expired,
-                      beliefs.watched, seconds(beliefs.least_margin), incomplete,
+                      calm_p50_ / 1.0ms, calm_p99_ / 1.0ms, validities.lapsed, validities.expired,
+                      validities.watched, seconds(validities.least_margin), incomplete,
                       seconds(slowest_return_), worst.sent, worst.received, seconds(passing_on),
                       seconds(beyond_outages), views),
           misses_, timeline(end), beyond_outages};

@@ -6,14 +6,14 @@ namespace tidelock::api {
 namespace {
 
 Failure::Code failure_after(int steps) {
-  const auto step = [&]() -> Result<leases::LineCleared> {
-    if (steps-- > 0) return leases::LineCleared{.removed = 32, .left = 9};
+  const auto step = [&]() -> Result<leases::WaitQueueCleared> {
+    if (steps-- > 0) return leases::WaitQueueCleared{.removed = 32, .left = 9};
     return Failure{Failure::Code::kNotExecuted};
   };
   return clear_in_steps(step).failure().code;
 }
 
-TEST(ClearingALine, SaysThatNothingWasDoneOnlyIfNothingWas) {
+TEST(ClearingAQueue, SaysThatNothingWasDoneOnlyIfNothingWas) {
   EXPECT_EQ(failure_after(0), Failure::Code::kNotExecuted);
   EXPECT_EQ(failure_after(1), Failure::Code::kUnknown);
 }

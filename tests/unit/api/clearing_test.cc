@@ -1,4 +1,4 @@
-// What `revoke --waiters` does to a line whose waiters keep joining again.
+// What `revoke --waiters` does to a wait queue whose waiters keep joining again.
 #include <deque>
 
 #include "api/administrator.h"
@@ -7,21 +7,21 @@
 namespace tidelock::leases {
 namespace {
 
-using ClearingALongLine = Gangs;
+using ClearingALongQueue = Gangs;
 
-TEST_F(ClearingALongLine, EndsAGangsWaitThoughLiveWaitersJoinAgain) {
+TEST_F(ClearingALongQueue, EndsAGangsWaitThoughLiveWaitersJoinAgain) {
   bob.hold("a", {1min});
   Job job(ada, "job", {"a", "b"});
   job.ask();
   ASSERT_EQ(stage(job), kWaiting);
   std::deque<std::pair<User, Handle>> waiters;
   for (int i = 0; i < 600; ++i) waiters.emplace_back(User(service), Handle{});
-  for (auto& [user, place] : waiters) place = user.queue("a");
+  for (auto& [user, waiter] : waiters) waiter = user.queue("a");
 
   auto cleared = api::clear_in_steps([&] {
-    const auto step = as<LineCleared>(cat.write(ClearLine{"a"}));
-    for (auto& [user, place] : waiters) {
-      if (!is<Queued>(user.write(Confirm{place}))) place = user.queue("a");
+    const auto step = as<WaitQueueCleared>(cat.write(ClearWaitQueue{"a"}));
+    for (auto& [user, waiter] : waiters) {
+      if (!is<Queued>(user.write(Confirm{waiter}))) waiter = user.queue("a");
     }
     return step;
   });

@@ -135,7 +135,7 @@ TEST_F(Api, ATransferredLeaseIsKeptForWhoeverHasTheTicket) {
   EXPECT_EQ(bob.redeem(ticket).wait().failure().code, Code::kGone);
 }
 
-TEST_F(Api, ASavedHandleGivesNobodyElseABeliefWhileItsHolderRuns) {
+TEST_F(Api, ASavedHandleGivesNobodyElseAValidityWhileItsHolderRuns) {
   const Lease lease = ada.acquire("machine", {.ttl = 1h}).wait().value();
   const Handle saved = Handle::parse(lease.handle().text()).value();
   EXPECT_EQ(bob.renew(saved).wait().failure().code, Code::kInvalid);
@@ -252,15 +252,15 @@ TEST_F(Api, DestroyingAClientEndsItsCallsAndLeavesItsLeasesTruthful) {
 TEST_F(Api, DestroyingAClientEndsACallbackThatCallsAgainAfterNotExecuted) {
   std::optional<Client> cyd(std::in_place, ClientOptions{service.config_file});
   Watch watch = cyd->watch("machine/").wait().value();
-  int patience = 50;
+  int timeout = 50;
   std::function<void()> follow = [&] {
     watch.next().then([&](const Result<Changes>& news) {
-      if (news || (news.failure().code == Code::kNotExecuted && --patience > 0)) follow();
+      if (news || (news.failure().code == Code::kNotExecuted && --timeout > 0)) follow();
     });
   };
   follow();
   cyd.reset();
-  EXPECT_GT(patience, 0);
+  EXPECT_GT(timeout, 0);
 }
 
 TEST_F(Api, DestroyingAClientEndsACallbackThatCallsAgainAfterAnyFailure) {

@@ -30,7 +30,7 @@ TEST(Archive, GivesBackEveryRecordAsItWas) {
     records.push_back({.began = at(sent - i % 3),
                        .sent = at(sent),
                        .answered = i % 5 == 0 ? kNever : at(sent + 2),
-                       .believed_until = i % 2 == 0 ? Instant{} : at(sent + 990),
+                       .valid_until = i % 2 == 0 ? Instant{} : at(sent + 990),
                        .client = static_cast<std::uint32_t>(i),
                        .name = static_cast<NameId>(i % 3)});
   }
@@ -42,7 +42,7 @@ TEST(Archive, MovesAMachinesTimesToTheCommonClockButNotThoseThatNeverCame) {
     archivist.add({.began = at(1),
                    .sent = at(2),
                    .answered = at(3),
-                   .believed_until = at(4),
+                   .valid_until = at(4),
                    .release_called = at(4)});
     archivist.add({.began = at(1), .sent = at(2), .client = 1});
   });
@@ -50,12 +50,11 @@ TEST(Archive, MovesAMachinesTimesToTheCommonClockButNotThoseThatNeverCame) {
   archive.add(shelves, ClockMap(std::array{ClockSample{at(9), at(0), at(11)}}));
 
   const std::vector<Operation> moved = all_in(archive);
-  EXPECT_THAT(
-      (std::array{moved[0].began, moved[0].sent, moved[0].answered, moved[0].believed_until}),
-      testing::ElementsAre(at(11), at(12), at(13), at(14)));
+  EXPECT_THAT((std::array{moved[0].began, moved[0].sent, moved[0].answered, moved[0].valid_until}),
+              testing::ElementsAre(at(11), at(12), at(13), at(14)));
   EXPECT_EQ(moved[1].answered, kNever);
-  EXPECT_EQ(moved[0].release_called, moved[0].believed_until);
-  EXPECT_EQ(moved[1].believed_until, Instant{});
+  EXPECT_EQ(moved[0].release_called, moved[0].valid_until);
+  EXPECT_EQ(moved[1].valid_until, Instant{});
   EXPECT_EQ(moved[1].release_called, Instant{});
 }
 

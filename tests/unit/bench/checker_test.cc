@@ -46,12 +46,12 @@ TEST_F(Checker, RejectsAClientThatBelievesAfterItsRelease) {
   Operation& ada = granted({0, 1}, 1);
   released({10, 11}, 1);
   granted({12, 13}, 2);
-  ada.believed_until = at(14);
+  ada.valid_until = at(14);
   EXPECT_THAT(breaches(), ElementsAre("overlapping_beliefs"));
 }
 
 TEST_F(Checker, RejectsAClientThatCountsItsTtlFromTheAnswer) {
-  granted({0, 300}, 1).believed_until = at(1300);
+  granted({0, 300}, 1).valid_until = at(1300);
   granted({1100, 1101}, 2);
   EXPECT_THAT(breaches(), ElementsAre("overlapping_beliefs"));
 }
@@ -163,7 +163,7 @@ TEST_F(Checker, RejectsARefusalThatNamesNobody) {
   EXPECT_THAT(breaches(), ElementsAre("groundless_refusal"));
 }
 
-TEST_F(Checker, RejectsALineServedOutOfOrder) {
+TEST_F(Checker, RejectsAQueueServedOutOfOrder) {
   granted({0, 1}, 1);
   queued({2, 3}, 2);
   queued({4, 5}, 3);
@@ -174,7 +174,7 @@ TEST_F(Checker, RejectsALineServedOutOfOrder) {
   EXPECT_THAT(breaches(), ElementsAre("queue_jumped"));
 }
 
-TEST_F(Checker, LetsASilentWaiterBePassedOnlyOnceItsTurnCanHaveEnded) {
+TEST_F(Checker, LetsASilentWaiterBePassedOnlyOnceItsOfferCanHaveEnded) {
   granted({0, 1}, 1);
   queued({2, 3}, 2);
   released({10, 11}, 1);
@@ -184,7 +184,7 @@ TEST_F(Checker, LetsASilentWaiterBePassedOnlyOnceItsTurnCanHaveEnded) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
-TEST_F(Checker, LetsAWaiterBeServedAfterANewcomerOnlyIfItCanHaveMissedItsTurn) {
+TEST_F(Checker, LetsAWaiterBeServedAfterANewcomerOnlyIfItCanHaveMissedItsOffer) {
   granted({0, 1}, 1);
   queued({2, 3}, 2);
   released({10, 11}, 1);
@@ -239,8 +239,8 @@ TEST_F(Checker, TimesAHandoverFromTheReleaseAndAnExpiryFromTheDeadline) {
 TEST_F(Checker, FindsAClientThatWasLetInTwice) {
   const Operation& first = granted({0, 1}, 1, leases::kShared);
   granted({2, 3}, 2, leases::kShared).client = first.client;
-  const Operation& place = queued({4, 5}, 3);
-  queued({6, 7}, 4).client = place.client;
+  const Operation& waiter = queued({4, 5}, 3);
+  queued({6, 7}, 4).client = waiter.client;
   EXPECT_EQ(breaches(), std::vector<std::string_view>(2, "reentered"));
 }
 

@@ -42,19 +42,19 @@ class Notebook {
   Operation& granted(During when, std::uint64_t token, std::uint16_t limit = leases::kExclusive) {
     Operation& record = add(when, Kind::kAcquire, Outcome::kGranted, token);
     record.limit = limit;
-    record.believed_until = at(when.sent + 990);
+    record.valid_until = at(when.sent + 990);
     return record;
   }
-  Operation& queued(During when, std::uint64_t place) {
+  Operation& queued(During when, std::uint64_t waiter) {
     Operation& record = add(when, Kind::kAcquire, Outcome::kQueued, 0);
-    record.place = {place};
+    record.waiter = {waiter};
     record.wait = ShortMillis(5000);
     return record;
   }
-  Operation& confirmed(During when, std::uint64_t place, std::uint64_t token) {
+  Operation& confirmed(During when, std::uint64_t waiter, std::uint64_t token) {
     Operation& record = granted(when, token);
     record.kind = Kind::kConfirm;
-    record.place = {place};
+    record.waiter = {waiter};
     return record;
   }
   Operation& unanswered(int sent, Kind kind, std::uint64_t token = 0) {
@@ -63,15 +63,15 @@ class Notebook {
     return record;
   }
   Operation& renewed(During when, std::uint64_t token) {
-    believe(token, at(when.sent + 990));
+    extend_validity(token, at(when.sent + 990));
     return add(when, Kind::kRenew, Outcome::kRenewed, token);
   }
   Operation& found_gone(During when, std::uint64_t token) {
-    believe(token, at(when.answered));
+    extend_validity(token, at(when.answered));
     return add(when, Kind::kRenew, Outcome::kGone, token);
   }
   Operation& released(During when, std::uint64_t token) {
-    believe(token, at(when.sent));
+    extend_validity(token, at(when.sent));
     return add(when, Kind::kRelease, Outcome::kReleased, token);
   }
   Operation& saw_free(During when) { return add(when, Kind::kGet, Outcome::kRead, 0); }
@@ -139,10 +139,10 @@ class Notebook {
                   .kind = kind,
                   .outcome = outcome});
   }
-  void believe(std::uint64_t token, Instant until) {
+  void extend_validity(std::uint64_t token, Instant until) {
     for (Operation& record : records_) {
       if (record.outcome == Outcome::kGranted && record.token == Token{token}) {
-        record.believed_until = until;
+        record.valid_until = until;
       }
     }
   }

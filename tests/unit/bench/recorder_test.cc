@@ -19,7 +19,7 @@ class Recorded : public testing::Test {
   // Ada's lease, with a TTL of a second from time zero.
   void grant_lease() {
     answer(call(kAda, 0ms), leases::Granted{kLease, 1s}, 1ms);
-    believe(kLease, 989ms);
+    extend_validity(kLease, 989ms);
   }
   void begin_renewal(Duration at) { recorder_.expect_renewal(kLease, Instant(at)); }
   void call_release(Duration at) { recorder_.expect_release(kLease, Instant(at)); }
@@ -49,8 +49,8 @@ class Recorded : public testing::Test {
     recorder_.on_answer(call, result, {}, Instant(at));
   }
   void cancel(nopaxos::CallId call) { recorder_.on_cancel(call); }
-  void believe(Token token, Duration until) {
-    recorder_.on_belief({.token = token, .until = Instant(until)}, {});
+  void extend_validity(Token token, Duration until) {
+    recorder_.on_validity({.token = token, .until = Instant(until)}, {});
   }
   void forget(Token token) { recorder_.forget(token); }
   std::vector<Operation> filed() { return std::exchange(filed_, {}); }
@@ -71,7 +71,7 @@ class Recorded : public testing::Test {
   const Names names_{Workload{.preload = 10}};
   std::vector<Operation> filed_;
   const Filing<Operation> operations_ = [this](const Operation& each) { filed_.push_back(each); };
-  BeliefCounts beliefs_;
+  ValidityCounts beliefs_;
   Recorder recorder_{operations_, beliefs_, names_};
   nopaxos::CallId last_call_;
 };
@@ -99,13 +99,13 @@ TEST_F(Recorded, TheAnswerToAResolveIsThatOfTheWriteInDoubt) {
   EXPECT_EQ(violations(), 1);  // So the reused token was recorded.
 }
 
-TEST_F(Recorded, AGrantIsFiledOnlyOnceItsBeliefCanChangeNoMore) {
+TEST_F(Recorded, AGrantIsFiledOnlyOnceItsValidityCanChangeNoMore) {
   answer(call(kAda, 1ms), leases::Granted{{7}, 1s}, 2ms);
-  believe({7}, 990ms);
-  believe({7}, 1500ms);
+  extend_validity({7}, 990ms);
+  extend_validity({7}, 1500ms);
   EXPECT_TRUE(filed().empty());
   forget({7});
-  EXPECT_EQ(filed().at(0).believed_until, Instant(1500ms));
+  EXPECT_EQ(filed().at(0).valid_until, Instant(1500ms));
 }
 
 TEST_F(Recorded, AWriteThatIsNeverAnsweredIsFiledAtTheEnd) {
@@ -173,7 +173,7 @@ TEST_F(LateGrant, IsNotLostIfItWasNeverHandedOver) {
 }
 
 TEST_F(LateGrant, IsLostIfItWasHandedOver) {
-  believe(kLease, 989ms);
+  extend_validity(kLease, 989ms);
   release_finds_it_gone();
   EXPECT_EQ(leases_lost(), 1);
 }

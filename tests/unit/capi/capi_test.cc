@@ -205,7 +205,7 @@ TEST_F(CApi, AFreedCallGivesBackWhatWasNotTaken) {
   EXPECT_TRUE(counts_reach("c", 0));
 }
 
-TEST_F(CApi, AFreedWaitLeavesTheLineAndItsRivalTakesOver) {
+TEST_F(CApi, AFreedWaitLeavesTheQueueAndItsRivalTakesOver) {
   const CLease lease = acquire(other, "a").lease();
   CCall first = acquire(client, "a", TIDELOCK_FOREVER);
   CCall second = acquire(client, "a", TIDELOCK_FOREVER);

@@ -1,6 +1,5 @@
 // Writes without which a lease, a ticket or a gang's places lapse, behind a backlog.
 #include "client/gang_call.h"
-#include "support/known_issue.h"
 #include "unit/client/world.h"
 
 namespace tidelock::client {
@@ -115,8 +114,29 @@ TEST_F(BehindABacklog, OverATinyRateASoleAdopterKeepsItsTicket) {
   EXPECT_TRUE(adopter_keeps_rival_out([&] { begin_backlog(20); }, /*other_adoptions=*/0));
 }
 
-TEST_F(BehindABacklog, OverATinyRateOneOfTwoAdoptersKeepsItsTicket) {
-  KNOWN_ISSUE(adopter_keeps_rival_out([&] { begin_backlog(20); }));
+// As when a gateway's thread gets its first request with some key.
+TEST_F(BehindABacklog, ARegistrationIsUrgentIfUpkeepWaitsForIt) {
+  const auto lease = bob.hold("a", 1min);
+  world.ordinary_calls_wait = 1h;
+  World::User& cat = world.newcomer();
+  cat.write(leases::Adopt{lease->handle(), {6}});
+  world.run_for(100ms);
+  EXPECT_NE(cat.client.identity(), leases::ClientId{});
+  EXPECT_EQ(cat.calls.urgent.size(), 1);
+}
+
+TEST_F(BehindABacklog, ARegistrationIsPromotedForALaterRenewalAndGivesOneIdentity) {
+  const auto lease = bob.hold("a", 1min);
+  World::User& cat = world.newcomer();
+  cat.deaf = true;
+  cat.write(take("b"));
+  world.run_for(10ms);
+  cat.deaf = false;
+  world.ordinary_calls_wait = 1h;
+  const auto renewal = cat.write(leases::Renew{lease->handle()});
+  world.run_for(100ms);
+  EXPECT_TRUE(*renewal && (*renewal)->as<leases::Renewed>());
+  EXPECT_EQ(cat.client.identity(), bob.client.identity().next());
 }
 
 // Their polls need 160 calls a second. A real frontend charges 2 units for each.
@@ -184,10 +204,10 @@ TEST_F(BehindABacklog, UpkeepAndEarlierRequestsTakeTurnsAndLaterOnesWait) {
   };
   ask('-', 1, take("first"));
   ask('e', 2, take("earlier"));
-  ask('u', Window::kMaxBesideBatch + 4, leases::HandOff{});
+  ask('u', SendWindow::kMaxBesideBatch + 4, leases::HandOff{});
   ask('l', 2, take("later"));
   world.run_for(1s);
-  EXPECT_EQ(order, "-" + std::string(Window::kMaxBesideBatch, 'u') + "eueuuull");
+  EXPECT_EQ(order, "-" + std::string(SendWindow::kMaxBesideBatch, 'u') + "eueuuull");
 }
 
 // However few each client made urgent, those of many clients would hold up another's renewals.

@@ -62,7 +62,7 @@ struct BesideAStream {
   std::size_t busy = 0;
 };
 
-TEST(BesideAStream, ARenewalAndATurnDoNotWaitForRoomForItsResults) {
+TEST(BesideAStream, ARenewalAndAnOfferDoNotWaitForRoomForItsResults) {
   BesideAStream stream(10ms);
   stream.hold(1, 1min);
   const auto bobs = stream.bob.hold("printer", 1min);

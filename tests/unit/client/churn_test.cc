@@ -42,9 +42,9 @@ struct Churn {
       const std::shared_ptr adas = weak.lock();
       if (got.holdings.empty()) return;
       ++taken;
-      EXPECT_FALSE(adas && adas->believes(world.now));
+      EXPECT_FALSE(adas && adas->is_valid(world.now));
     };
-    bob.acquirer.acquire(lease->belief().name, {1s}, 8s, world.now, claim);
+    bob.acquirer.acquire(lease->validity().name, {1s}, 8s, world.now, claim);
   }
   void step() {
     const std::array<leases::Millis, 4> ttls{1s, 1700ms, 3s, 10s};
@@ -65,9 +65,9 @@ struct Churn {
   }
   void expect_every_lease_to_expire_but_the_held() {
     world.run_for(25s);
-    const auto believed = std::ranges::count_if(
-        held, [this](const auto& lease) { return lease->believes(world.now); });
-    EXPECT_EQ(world.service.census().leases, believed);
+    const auto valid = std::ranges::count_if(
+        held, [this](const auto& lease) { return lease->is_valid(world.now); });
+    EXPECT_EQ(world.service.census().leases, valid);
     EXPECT_EQ(world.service.census().waiters, 0);
   }
 
@@ -95,7 +95,7 @@ TEST(Churning, CostsARunningHolderNoLeaseThroughALackOfGroupsAndNewIdentities) {
   }
 }
 
-TEST(Churning, MakesNoSecondBelieverThoughCopiesComeSecondsLate) {
+TEST(Churning, MakesNoSecondValidHolderThoughCopiesComeSecondsLate) {
   for (std::uint64_t seed = 1; seed <= kChurnSeeds; ++seed) {
     SCOPED_TRACE(seed);
     Churn churn(Servers::kCurrent, seed);

@@ -223,7 +223,7 @@ TEST(Client, AReleaseThatCouldNotBeSentLandsWhenItCan) {
   EXPECT_EQ(world.service.census().leases, 0);
 }
 
-TEST(Client, APlaceInLineIsGivenUpAfterAnOutage) {
+TEST(Client, AWaiterIsGivenUpAfterAnOutage) {
   World world;
   const auto lease = world.user().hold("printer", 1h);
   auto& bob = world.user();

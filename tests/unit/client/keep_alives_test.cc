@@ -20,7 +20,7 @@ struct Renewals {
     claim.on_end = [this](Acquired&& got) { leases.push_back(got.holdings.at(0)); };
     claim.upkeep.auto_renew = true;
     claim.upkeep.on_renewal = [this](const Holding& lease, Instant, Instant now) {
-      least_left = std::min(least_left, lease.belief().until - now);
+      least_left = std::min(least_left, lease.validity().until - now);
       ++at[now];
       ++total;
       return [this](const Reply&) { ++replies; };
@@ -45,7 +45,7 @@ struct Renewals {
   int asked = 0;
   int total = 0;
   int replies = 0;
-  Duration least_left = Duration::max();  // Of a belief, at a renewal.
+  Duration least_left = Duration::max();  // Of a local validity, at a renewal.
 };
 
 TEST(RenewalTimes, LeasesThatWereGrantedApartShareDatagramsAndAreRenewedInTime) {
@@ -148,8 +148,8 @@ TEST_F(Groups, EachLeaseKeepsItsOwnTtlAndALongOneCostsNoRequest) {
   EXPECT_EQ(other_calls_in(320s), 0);
   EXPECT_EQ(ada.keep_alives.size(), 1000);
   EXPECT_NEAR(held.total, 1000 + 10, 1);
-  EXPECT_LE(held.leases[0]->belief().until, world.now + 1s);
-  EXPECT_GT(held.leases[1]->belief().until, world.now + 66s);
+  EXPECT_LE(held.leases[0]->validity().until, world.now + 1s);
+  EXPECT_GT(held.leases[1]->validity().until, world.now + 66s);
 }
 
 TEST_F(Groups, AHundredThousandLeasesOfFiveSecondsStaySafeThroughAnOutageOfOne) {
@@ -191,20 +191,20 @@ TEST_F(Groups, ANewOccupantIsNamedOnlyWithItsJoin) {
   EXPECT_THAT(ada.changes, IsEmpty());
 }
 
-TEST_F(Groups, AnAnswerForAFormerOccupantIsNoGroundForBelief) {
+TEST_F(Groups, AnAnswerForAFormerOccupantIsNoGroundForValidity) {
   held.hold(ada, 1min);
   world.one_way = [] { return 100ms; };
   run_until_a_keep_alive_leaves();
   world.one_way = [] { return 500us; };
   held.leases.clear();
   held.hold(ada, 1s);
-  const Instant until = held.leases[0]->belief().until;
+  const Instant until = held.leases[0]->validity().until;
   world.run_for(150ms);
   EXPECT_EQ(held.replies, 1);
-  EXPECT_EQ(held.leases[0]->belief().until, until);
+  EXPECT_EQ(held.leases[0]->validity().until, until);
 }
 
-TEST_F(Groups, BeliefCountsFromTheFirstCopy) {
+TEST_F(Groups, ValidityCountsFromTheFirstCopy) {
   held.hold(ada, 3s);
   run_until_a_keep_alive_leaves();
   const Instant sent = world.now;
@@ -212,16 +212,16 @@ TEST_F(Groups, BeliefCountsFromTheFirstCopy) {
   world.run_for(300ms);
   ada.deaf = false;
   world.run_until([&] { return held.replies == 1; });
-  EXPECT_EQ(held.leases[0]->belief().until, believe_until(sent, 3s));
+  EXPECT_EQ(held.leases[0]->validity().until, validity_end(sent, 3s));
 }
 
 TEST_F(Groups, ALeaseThatIsNotKeptIsNotBelievedAndARenewalTellsWhy) {
   held.hold(ada, 3s, 2);
   world.run_for(2s);
-  const Instant until = held.leases[0]->belief().until;
+  const Instant until = held.leases[0]->validity().until;
   world.await(bob.write(leases::Release{held.leases[0]->handle()}));
   EXPECT_EQ(other_calls_in(1s), 1);
-  EXPECT_LE(held.leases[0]->belief().until, until);
+  EXPECT_LE(held.leases[0]->validity().until, until);
   EXPECT_THAT(ada.changes, ElementsAre(Standing::kLost));
   EXPECT_EQ(held.replies, held.total);
 }
@@ -230,7 +230,7 @@ TEST_F(Groups, AKeepAliveThatNamesADroppedLeaseIsNotSentForEver) {
   held.hold(ada, 1min);
   ada.mute = true;
   run_until_a_keep_alive_leaves();
-  const Instant ends = held.leases[0]->belief().until + 1s;
+  const Instant ends = held.leases[0]->validity().until + 1s;
   held.leases.clear();
   world.run_for(6s);
   ada.mute = false;
@@ -243,7 +243,7 @@ TEST_F(Groups, ALongOutageDoesNotMakeADroppedLeaseBeNamedForLong) {
   held.hold(ada, 10min, 2);
   ada.mute = true;
   run_until_a_keep_alive_leaves();
-  const Instant ends = held.leases[1]->belief().until + 7s;
+  const Instant ends = held.leases[1]->validity().until + 7s;
   world.run_for(1min);
   held.leases[0].reset();
   world.run_for(1s);
@@ -345,7 +345,7 @@ TEST_F(Groups, ALeaseThatTheServiceHasForgottenIsNotBelievedForAnothersSake) {
   EXPECT_EQ(held.leases[0]->standing(world.now), Standing::kLost);
 }
 
-TEST_F(Groups, OneRequestKeepsManyPlaces) {
+TEST_F(Groups, OneRequestKeepsManyWaiters) {
   std::vector<std::shared_ptr<Holding>> bobs;
   std::vector<Later<Acquired>> waits;
   for (int i = 0; i < 200; ++i) {

@@ -77,8 +77,8 @@ TEST_F(LargeHolder, TheLeaseThatEndsFirstIsRenewedFirst) {
   hold(1, 18s);
   cut_off_for(7s);
   world.run_for(1s);
-  const auto place = std::ranges::find(renewed_ttls, 18s) - renewed_ttls.begin();
-  EXPECT_LE(place, leases::kMaxInFlight);
+  const auto waiter = std::ranges::find(renewed_ttls, 18s) - renewed_ttls.begin();
+  EXPECT_LE(waiter, leases::kMaxInFlight);
 }
 
 }  // namespace

@@ -69,7 +69,7 @@ TEST(Leftovers, AnEvictedClientsSearchOutlastsTheMomentBeforeARotatedKeyArrives)
     return world.service.census().leases == 0;
   };
   ASSERT_TRUE(is_given_back(leases::kOperator));
-  KNOWN_ISSUE(is_given_back(leases::credential_of(leases::principal_of(leases::kOperator), 7)));
+  EXPECT_TRUE(is_given_back(leases::credential_of(leases::principal_of(leases::kOperator), 7)));
 }
 
 TEST(Leftovers, AnEvictedClientGivesBackItsOwnShareAndNoOther) {
@@ -89,7 +89,7 @@ TEST(Leftovers, AnEvictedClientGivesBackItsOwnShareAndNoOther) {
   EXPECT_EQ(left.front().token, other.as<leases::Granted>()->token);
 }
 
-TEST(Leftovers, ATurnThatAnEvictedWaiterWonIsGivenBack) {
+TEST(Leftovers, AnOfferThatAnEvictedWaiterWonIsGivenBack) {
   World world({.client_idle = 1min});
   World::User& ada = world.user();
   const auto first = world.user().hold("printer", 10min);
@@ -97,7 +97,7 @@ TEST(Leftovers, ATurnThatAnEvictedWaiterWonIsGivenBack) {
   world.run_for(1s);
   first->release(world.now, {});
   world.run_until([&] { return world.service.census().leases == 0; });
-  ada.deaf = true;  // The notice of its turn is on its way.
+  ada.deaf = true;  // The notice of its offer is on its way.
   world.run_until([&] { return world.service.census().leases == 1; });
   ada.mute = true;
   world.run_for(2min);
@@ -107,7 +107,7 @@ TEST(Leftovers, ATurnThatAnEvictedWaiterWonIsGivenBack) {
   EXPECT_EQ(world.service.census().leases, 0);
 }
 
-TEST(Leftovers, AnEvictedWaiterDoesNotWaitBehindItsOwnTurn) {
+TEST(Leftovers, AnEvictedWaiterDoesNotWaitBehindItsOwnOffer) {
   World world({.client_idle = 1min});
   World::User& ada = world.user();
   const auto first = world.user().hold("printer", 10min);

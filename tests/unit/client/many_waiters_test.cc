@@ -10,10 +10,10 @@ using Ending = Acquired::Ending;
 struct ManyWaits : ::testing::Test {
   ManyWaits() {
     for (int i = 0; i < 1000; ++i) adas.push_back(ada.hold("busy/" + std::to_string(i), 10min));
-    for (const auto& held : adas) bobs.push_back(bob.acquire(held->belief().name, 10min, 1min));
+    for (const auto& held : adas) bobs.push_back(bob.acquire(held->validity().name, 10min, 1min));
     world.run_for(1s);
   }
-  void expect_prompt_turns() {
+  void expect_prompt_offers() {
     world.one_way = [] { return 25ms; };  // A round of polls takes over a second.
     world.run_for(5s);
     for (const std::size_t i : {0U, 300U, 600U, 900U}) {
@@ -97,7 +97,7 @@ TEST_F(ManyWaits, DoNotPutABatchOfWritesAheadOfADueRenewal) {
   EXPECT_EQ(world.service.census().waiters, 32);
 }
 
-TEST_F(ManyWaits, DoNotHoldBackADueRenewalThoughAllTurnsComeAtOnce) {
+TEST_F(ManyWaits, DoNotHoldBackADueRenewalThoughAllOffersComeAtOnce) {
   bob.auto_renew = true;
   std::vector<std::shared_ptr<Holding>> held;
   for (int i = 0; i < 10; ++i) held.push_back(bob.hold("own/" + std::to_string(i), 3s));
@@ -154,13 +154,13 @@ TEST_F(ManyWaits, StayUrgentWithinTheRate) {
   EXPECT_TRUE(bob.calls.ordinary.empty());
 }
 
-TEST_F(ManyWaits, ATurnOvertakesThePolls) { expect_prompt_turns(); }
+TEST_F(ManyWaits, AnOfferOvertakesThePolls) { expect_prompt_offers(); }
 
-// Cyd is second in line for some of the names.
+// Cyd is second in the wait queue for some of the names.
 struct ManyWaitsAndARival : ManyWaits {
   void queue_rivals() {
     for (std::size_t i = 0; i < adas.size(); i += adas.size() / 20) {
-      cyds.push_back(cyd.acquire(adas[i]->belief().name, 10min, 1min));
+      cyds.push_back(cyd.acquire(adas[i]->validity().name, 10min, 1min));
     }
     world.run_for(100ms);
   }
@@ -174,7 +174,7 @@ struct ManyWaitsAndARival : ManyWaits {
     return std::ranges::count_if(cyds, [](const auto& each) { return each->has_value(); });
   }
   // Bob is left with so many waits, and has a backlog of reads.
-  std::ptrdiff_t turns_lost_over_the_rate(std::size_t waits, int rate = 1000) {
+  std::ptrdiff_t offers_lost_over_the_rate(std::size_t waits, int rate = 1000) {
     for (; adas.size() > waits; adas.pop_back()) adas.back()->release(world.now, {});
     world.run_for(1s);
     queue_rivals();
@@ -188,7 +188,7 @@ struct ManyWaitsAndARival : ManyWaits {
   std::vector<Later<Acquired>> cyds;
 };
 
-TEST_F(ManyWaitsAndARival, LoseNoTurnThoughAllComeAtOnce) {
+TEST_F(ManyWaitsAndARival, LoseNoOfferThoughAllComeAtOnce) {
   queue_rivals();
   world.one_way = [] { return 25ms; };
   world.run_for(2s);
@@ -196,47 +196,47 @@ TEST_F(ManyWaitsAndARival, LoseNoTurnThoughAllComeAtOnce) {
 }
 
 // As when a gang that had all of those names ends, in overload.
-TEST_F(ManyWaitsAndARival, LoseNoTurnWhenAllComeAtOnceOnASlowPath) {
+TEST_F(ManyWaitsAndARival, LoseNoOfferWhenAllComeAtOnceOnASlowPath) {
   queue_rivals();
   world.one_way = [] { return 80ms; };
   world.run_for(2s);
   KNOWN_ISSUE(release_all(0s) == 0);
 }
 
-TEST_F(ManyWaitsAndARival, LoseNoTurnOnASlowPath) {
+TEST_F(ManyWaitsAndARival, LoseNoOfferOnASlowPath) {
   queue_rivals();
   world.one_way = [] { return 80ms; };
   world.run_for(8s);
   EXPECT_EQ(release_all(10s), 0);
 }
 
-TEST_F(ManyWaitsAndARival, LoseNoTurnOnAVerySlowPath) {
+TEST_F(ManyWaitsAndARival, LoseNoOfferOnAVerySlowPath) {
   queue_rivals();
   world.one_way = [] { return 200ms; };
   world.run_for(8s);
   EXPECT_EQ(release_all(10s), 0);
 }
 
-TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreThirtyTwoAndTheClientIsOverItsRate) {
-  EXPECT_EQ(turns_lost_over_the_rate(32), 0);
+TEST_F(ManyWaitsAndARival, LoseNoOfferIfTheyAreThirtyTwoAndTheClientIsOverItsRate) {
+  EXPECT_EQ(offers_lost_over_the_rate(32), 0);
 }
 
-TEST_F(ManyWaitsAndARival, LoseNoTurnWhileTheirPollsAreSlowForTheSakeOfReads) {
-  EXPECT_EQ(turns_lost_over_the_rate(32, 100), 0);
+TEST_F(ManyWaitsAndARival, LoseNoOfferWhileTheirPollsAreSlowForTheSakeOfReads) {
+  EXPECT_EQ(offers_lost_over_the_rate(32, 100), 0);
 }
 
-TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreFortyAndTheClientIsOverItsRate) {
-  EXPECT_EQ(turns_lost_over_the_rate(40), 0);
+TEST_F(ManyWaitsAndARival, LoseNoOfferIfTheyAreFortyAndTheClientIsOverItsRate) {
+  EXPECT_EQ(offers_lost_over_the_rate(40), 0);
 }
 
-TEST_F(ManyWaitsAndARival, LoseNoTurnThoughTheClientIsOverItsRate) {
-  EXPECT_EQ(turns_lost_over_the_rate(200), 0);
+TEST_F(ManyWaitsAndARival, LoseNoOfferThoughTheClientIsOverItsRate) {
+  EXPECT_EQ(offers_lost_over_the_rate(200), 0);
 }
 
 // Plain renewals would use up the write numbers behind Bob's backlog, and then no poll could leave.
-TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreFourAndABacklogOfWritesIsOverTheRate) {
+TEST_F(ManyWaitsAndARival, LoseNoOfferIfTheyAreFourAndABacklogOfWritesIsOverTheRate) {
   for (; adas.size() > 4; adas.pop_back()) adas.back()->release(world.now, {});
-  for (const auto& held : adas) cyds.push_back(cyd.acquire(held->belief().name, 10min, 1min));
+  for (const auto& held : adas) cyds.push_back(cyd.acquire(held->validity().name, 10min, 1min));
   bob.auto_renew = true;
   std::vector<std::shared_ptr<Holding>> held;
   for (int i = 0; i < 20; ++i) held.push_back(bob.hold("own/" + std::to_string(i), 3s));
@@ -248,7 +248,7 @@ TEST_F(ManyWaitsAndARival, LoseNoTurnIfTheyAreFourAndABacklogOfWritesIsOverTheRa
   EXPECT_EQ(release_all(2s), 0);
 }
 
-// Bob's principal has no room for further groups, so the places beyond his first group poll.
+// Bob's principal has no room for further groups, so the waiters beyond his first group poll.
 struct ManyPolls : ManyWaitsAndARival {
   ManyPolls() {
     world.service.room_for_groups = leases::kOwnGroups;
@@ -284,17 +284,17 @@ TEST_F(ManyPolls, StayUrgentWithinTheRate) {
   EXPECT_TRUE(bob.calls.ordinary.empty());
 }
 
-TEST_F(ManyPolls, AreOvertakenByATurn) { expect_prompt_turns(); }
+TEST_F(ManyPolls, AreOvertakenByAnOffer) { expect_prompt_offers(); }
 
-TEST_F(ManyPolls, LoseNoTurnOnASlowPath) {
+TEST_F(ManyPolls, LoseNoOfferOnASlowPath) {
   queue_rivals();
   world.one_way = [] { return 200ms; };
   world.run_for(8s);
   KNOWN_ISSUE(release_all(10s) == 0);
 }
 
-TEST_F(ManyPolls, LoseNoTurnThoughTheClientIsOverItsRate) {
-  KNOWN_ISSUE(turns_lost_over_the_rate(1000) == 0);
+TEST_F(ManyPolls, LoseNoOfferThoughTheClientIsOverItsRate) {
+  KNOWN_ISSUE(offers_lost_over_the_rate(1000) == 0);
 }
 
 TEST_F(ManyPolls, KeepTheirPlacesThoughTheyHearNoAnswers) {

@@ -36,11 +36,11 @@ TEST_F(Successors, AKeptTokenIsNoStaleGrantAndIsKeptAlive) {
   old->hand_off(world.now, {});
   world.run_for(10ms);
   const auto adopted = world.await(adopt(bob, old->handle())).holdings.at(0);
-  EXPECT_EQ(adopted->belief().token, old->belief().token);
+  EXPECT_EQ(adopted->validity().token, old->validity().token);
   bob.calls = {};
   bob.keep_alives.clear();
   world.run_for(10s);
-  EXPECT_TRUE(adopted->believes(world.now));
+  EXPECT_TRUE(adopted->is_valid(world.now));
   EXPECT_EQ(bob.calls.urgent, bob.keep_alives);
 }
 
@@ -51,12 +51,12 @@ TEST_F(Successors, AnAdopterOutwaitsADeafHolderThroughAnOutageAndNoWaiterGetsIn)
   world.run_for(2s);
   ada.deaf = true;
   const auto adoption = adopt(bob, old->handle());
-  world.run_until([&] { return adoption->has_value() || !old->believes(world.now); });
+  world.run_until([&] { return adoption->has_value() || !old->is_valid(world.now); });
   EXPECT_FALSE(adoption->has_value());
   world.sequencers = {Mode::kDead, Mode::kDead};
   world.run_for(1min);
   world.sequencers = {Mode::kActive, Mode::kStandby};
-  EXPECT_GT(world.await(adoption).holdings.at(0)->belief().token, old->belief().token);
+  EXPECT_GT(world.await(adoption).holdings.at(0)->validity().token, old->validity().token);
   EXPECT_FALSE(waiter->has_value());
 }
 
@@ -78,10 +78,10 @@ TEST_F(Successors, AnAdoptionThatIsGivenUpEndsAsUnknownAndFreesNothingEarly) {
   bob.acquirer.stop_waiting(world.now);
   EXPECT_EQ(world.await(adoption).reply.outcome, Outcome::kUnknown);
   EXPECT_EQ(world.await(cat.acquire("a", 1s, kForever)).holdings.size(), 1);
-  EXPECT_FALSE(old->believes(world.now));
+  EXPECT_FALSE(old->is_valid(world.now));
 }
 
-TEST_F(Successors, AVictimHearsAtOnceAndItsPreemptorPassesTheLine) {
+TEST_F(Successors, AVictimHearsAtOnceAndItsPreemptorPassesTheQueue) {
   const auto victim = ada.hold("a", 10min);
   const auto waiter = cat.acquire("a", 1s, kForever);
   world.run_for(10ms);
@@ -122,7 +122,7 @@ TEST_F(Successors, AnUnknownPollLeavesTheTicketToItsCaller) {
   EXPECT_TRUE(world.await(bob.write(poll)).as<leases::Adopted>());
 }
 
-TEST_F(Successors, APreemptorThatJoinsTheLineAgainRevokesNobody) {
+TEST_F(Successors, APreemptorThatJoinsTheQueueAgainRevokesNobody) {
   const auto victim = ada.hold("a", 10s);
   const auto first = preempt(bob);
   world.run_for(10ms);
@@ -130,22 +130,22 @@ TEST_F(Successors, APreemptorThatJoinsTheLineAgainRevokesNobody) {
   world.run_for(10ms);
   victim->release(world.now, {});
   const auto won = world.await(first).holdings.at(0);
-  world.await(ada.write(leases::ClearLine{"a"}));
+  world.await(ada.write(leases::ClearWaitQueue{"a"}));
   world.run_for(5s);
   EXPECT_EQ(won->standing(world.now), Standing::kHeld);
   won->release(world.now, {});
   EXPECT_EQ(world.await(second).holdings.size(), 1);
 }
 
-TEST_F(Successors, APreemptorJoinsTheLineAgainThoughItsVictimWasReplaced) {
+TEST_F(Successors, APreemptorJoinsTheQueueAgainThoughItsVictimWasReplaced) {
   const auto victim = ada.hold("a", 10s);
-  const auto first = preempt(bob, victim->belief().token);
+  const auto first = preempt(bob, victim->validity().token);
   world.run_for(10ms);
-  const auto second = preempt(cat, victim->belief().token);
+  const auto second = preempt(cat, victim->validity().token);
   world.run_for(10ms);
   victim->release(world.now, {});
   const auto won = world.await(first).holdings.at(0);
-  world.await(ada.write(leases::ClearLine{"a"}));
+  world.await(ada.write(leases::ClearWaitQueue{"a"}));
   const auto waiter = ada.acquire("a", 10s, kForever);
   world.run_for(5s);
   EXPECT_EQ(won->standing(world.now), Standing::kHeld);
@@ -158,7 +158,7 @@ TEST_F(Successors, APreemptorPassesAWaitOfItsOwnClient) {
   const auto victim = ada.hold("a", 3s);
   const auto wait = bob.acquire("a", 10s, kForever);
   world.run_for(10ms);
-  const Acquired won = world.await(preempt(bob, victim->belief().token));
+  const Acquired won = world.await(preempt(bob, victim->validity().token));
   ASSERT_EQ(won.holdings.size(), 1);
   EXPECT_FALSE(wait->has_value());
   won.holdings[0]->release(world.now, {});
@@ -286,12 +286,12 @@ TEST_F(Successors, AWaitIsDeniedIfNoNewKeyArrives) {
   EXPECT_TRUE(world.await(short_wait).reply.failed_as(leases::Failed::Reason::kDenied));
 }
 
-TEST_F(Successors, APreemptorThatJoinsTheLineAgainIsStillFirst) {
+TEST_F(Successors, APreemptorThatJoinsTheQueueAgainIsStillFirst) {
   const auto victim = ada.hold("a", 60s);
   const auto preemption = preempt(bob);
   world.run_for(10ms);
   bob.mute = true;
-  world.await(ada.write(leases::ClearLine{"a"}));
+  world.await(ada.write(leases::ClearWaitQueue{"a"}));
   const auto waiter = cat.acquire("a", 10s, kForever);
   world.run_for(10ms);
   bob.mute = false;
@@ -331,7 +331,7 @@ TEST_F(Successors, AWaitersConditionMustHoldAtItsGrant) {
   const auto term = bob.hold("leader", 10s);
   const auto wait = std::make_shared<std::optional<Acquired>>();
   Claim claim = bob.claim(wait);
-  claim.condition = leases::Condition{"leader", term->belief().token};
+  claim.condition = leases::Condition{"leader", term->validity().token};
   bob.acquirer.acquire("a", {10s}, kForever, world.now, claim);
   world.run_for(1s);
   term->release(world.now, {});

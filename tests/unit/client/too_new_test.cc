@@ -1,5 +1,5 @@
 // A new client, with a cluster whose upgrade is not finalized.
-#include "leases/versions.h"
+#include "leases/operations/versions.h"
 #include "unit/client/world.h"
 
 namespace tidelock::client {

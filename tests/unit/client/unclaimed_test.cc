@@ -68,7 +68,7 @@ TEST_F(SpentHandles, AnAdoptionWhoseTermHasEndedIsKeptForAWholeTtl) {
   const auto term = bob.hold("term", 1h);
   const Call call;
   Claim claim = bob.claim(call.result);
-  claim.condition = leases::Condition{"term", term->belief().token};
+  claim.condition = leases::Condition{"term", term->validity().token};
   const Acquirer::Wait wait = bob.acquirer.adopt(old->handle(), world.now, claim);
   world.run_for(19s);  // Its next poll is almost due.
   term->release(world.now, {});
@@ -82,7 +82,7 @@ TEST_F(SpentHandles, ALateLastPollWinsNothingOnceItsTermHasEnded) {
   const auto term = bob.hold("term", 1h);
   const Call call;
   Claim claim = bob.claim(call.result);
-  claim.condition = leases::Condition{"term", term->belief().token};
+  claim.condition = leases::Condition{"term", term->validity().token};
   const Acquirer::Wait wait = bob.acquirer.adopt(old->handle(), world.now, claim);
   world.run_for(58s);
   world.await(ada.write(leases::Release{term->handle()}));
@@ -122,7 +122,7 @@ TEST_F(SpentHandles, ARetryBelievesNoLongerThanTheFirstCallWouldHave) {
   world.run_for(30s);
   const auto lease = world.await(adopt().result).holdings.at(0);
   world.await(rival);
-  EXPECT_FALSE(lease->believes(world.now));
+  EXPECT_FALSE(lease->is_valid(world.now));
 }
 
 TEST_F(SpentHandles, ARetryAfterTheLeasesEndIsToldThatItIsGone) {

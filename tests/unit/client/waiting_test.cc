@@ -10,7 +10,7 @@ using Ending = Acquired::Ending;
 struct Waiting : ::testing::Test {
   Waiting() { world.run_for(50ms); }
 
-  // The waiter confirms its turn, and from then on hears nothing.
+  // The waiter confirms its offer, and from then on hears nothing.
   void pass_unheard(Holding& lease, World::User& waiter) {
     const auto confirms = [&] { return waiter.calls.urgent.size() - waiter.keep_alives.size(); };
     const std::size_t before = confirms();
@@ -26,16 +26,16 @@ struct Waiting : ::testing::Test {
   Later<Acquired> bobs = bob.acquire("printer", 1s, 30s);
 };
 
-TEST_F(Waiting, ANoticePromptsAConfirmAndBeliefRunsFromThat) {
+TEST_F(Waiting, ANoticePromptsAConfirmAndValidityRunsFromThat) {
   const Instant released = world.now;
   adas->release(released, {});
   const Acquired acquired = world.await(bobs);
 
   EXPECT_EQ(acquired.reply.first_sent, released + 1ms);
-  EXPECT_EQ(acquired.holdings.at(0)->belief().until, believe_until(released + 1ms, 1s));
+  EXPECT_EQ(acquired.holdings.at(0)->validity().until, validity_end(released + 1ms, 1s));
 }
 
-TEST_F(Waiting, PollingFindsATurnWhoseNoticesWereLost) {
+TEST_F(Waiting, PollingFindsAnOfferWhoseNoticesWereLost) {
   world.service.sends_notices = false;
   adas->release(world.now, {});
   world.run_for(200ms);
@@ -43,7 +43,7 @@ TEST_F(Waiting, PollingFindsATurnWhoseNoticesWereLost) {
   EXPECT_EQ(world.await(bobs).ending, Ending::kGranted);
 }
 
-TEST_F(Waiting, AWaiterFarBackInLinePollsSeldom) {
+TEST_F(Waiting, AWaiterFarBackInTheQueuePollsSeldom) {
   for (int i = 0; i < leases::kMaxCountedAhead; ++i) world.user().acquire("printer", 1s, 30s);
   world.run_for(10ms);
   World::User& last = world.user();
@@ -57,7 +57,7 @@ TEST_F(Waiting, AWaiterFarBackInLinePollsSeldom) {
   EXPECT_EQ(last.datagrams - lasts_before, 2);
 }
 
-TEST_F(Waiting, AWaiterThatMissesItsTurnJoinsTheLineAgain) {
+TEST_F(Waiting, AWaiterThatMissesItsOfferJoinsTheQueueAgain) {
   const auto cyds = world.user().acquire("printer", 2s, 30s);
   world.run_for(10ms);
   bob.mute = true;
@@ -66,7 +66,7 @@ TEST_F(Waiting, AWaiterThatMissesItsTurnJoinsTheLineAgain) {
   bob.mute = false;
 
   EXPECT_EQ(world.await(bobs).ending, Ending::kGranted);
-  EXPECT_FALSE(cyd_holds->believes(world.now));
+  EXPECT_FALSE(cyd_holds->is_valid(world.now));
 }
 
 TEST_F(Waiting, AWaitOutlastsAnOutageThatMakesItsGrantLate) {
@@ -116,24 +116,24 @@ TEST_F(Waiting, AWaitWhoseConfirmWentUnansweredEndsAsUnknown) {
   const auto held = ada.hold("scanner", 1min);
   const auto cyds = cyd.acquire("scanner", 1min, 2s);
   world.run_for(10ms);
-  const auto next_in_line = world.user().acquire("scanner", 1min, 1min);
+  const auto next_in_queue = world.user().acquire("scanner", 1min, 1min);
   world.run_for(10ms);
   pass_unheard(*held, cyd);
   world.run_for(2500ms);
   cyd.deaf = false;
 
   EXPECT_EQ(world.await(cyds).reply.outcome, Outcome::kUnknown);
-  EXPECT_EQ(world.await(next_in_line).ending, Ending::kGranted);  // Its turn was given back.
+  EXPECT_EQ(world.await(next_in_queue).ending, Ending::kGranted);  // Its offer was given back.
   EXPECT_LT(world.now - world.start, 5s);
 }
 
-// The unknown turn is remembered, though the wait goes on and then runs out in the line.
-TEST_F(Waiting, AWaitWhoseTurnBecameUnknownDoesNotEndAsBusy) {
+// The unknown offer is remembered, though the wait goes on and then runs out in the wait queue.
+TEST_F(Waiting, AWaitWhoseOfferBecameUnknownDoesNotEndAsBusy) {
   World::User& cyd = world.user();
   const auto held = ada.hold("scanner", 1min);
   const auto cyds = cyd.acquire("scanner", 1s, 8min);
   world.run_for(10ms);
-  const auto next_in_line = world.user().acquire("scanner", 10min, 1min);
+  const auto next_in_queue = world.user().acquire("scanner", 10min, 1min);
   world.run_for(10ms);
   pass_unheard(*held, cyd);
   world.run_for(300ms);
@@ -144,8 +144,8 @@ TEST_F(Waiting, AWaitWhoseTurnBecameUnknownDoesNotEndAsBusy) {
   EXPECT_EQ(cyds->value().reply.outcome, Outcome::kUnknown);
 }
 
-// Cyd is first in line for the scanner, and wins it just as an outage begins.
-struct TurnBeforeAnOutage : Waiting {
+// Cyd is first in the wait queue for the scanner, and wins it just as an outage begins.
+struct OfferBeforeAnOutage : Waiting {
   void sit_out(Duration outage) {
     const auto held = ada.hold("scanner", 1min);
     cyds = cyd.acquire("scanner", 3s, 10min);
@@ -177,26 +177,26 @@ struct TurnBeforeAnOutage : Waiting {
     world.run_for(1s);
     ASSERT_TRUE(*cyds);
     const Holding& holding = *cyds->value().holdings.at(0);
-    EXPECT_TRUE(holding.believes(world.now));
-    EXPECT_LE(holding.belief().until, believe_until(world.now, 3s));
+    EXPECT_TRUE(holding.is_valid(world.now));
+    EXPECT_LE(holding.validity().until, validity_end(world.now, 3s));
   }
 
   World::User& cyd = world.user();
   Later<Acquired> cyds;
 };
 
-TEST_F(TurnBeforeAnOutage, IsKeptThoughTheOutageOutlastsTheTimeouts) {
+TEST_F(OfferBeforeAnOutage, IsKeptThoughTheOutageOutlastsTheTimeouts) {
   cyd.auto_renew = true;
   sit_out(1min);
   expect_that_cyd_holds();
 }
 
-TEST_F(TurnBeforeAnOutage, IsKeptWithoutAutomaticRenewal) {
+TEST_F(OfferBeforeAnOutage, IsKeptWithoutAutomaticRenewal) {
   sit_out(4s);
   expect_that_cyd_holds();
 }
 
-TEST_F(TurnBeforeAnOutage, IsKeptThoughASecondOutageMeetsItsRenewal) {
+TEST_F(OfferBeforeAnOutage, IsKeptThoughASecondOutageMeetsItsRenewal) {
   sit_out(4s);
   cyd.calls = {};
   const std::size_t confirms = 1;
@@ -209,23 +209,23 @@ TEST_F(TurnBeforeAnOutage, IsKeptThoughASecondOutageMeetsItsRenewal) {
   expect_that_cyd_holds();
 }
 
-TEST_F(TurnBeforeAnOutage, IsKeptThoughTheSecondOutageOutlastsTheTimeouts) {
+TEST_F(OfferBeforeAnOutage, IsKeptThoughTheSecondOutageOutlastsTheTimeouts) {
   sit_out(4s);
   sit_out_another(5min);
   expect_that_cyd_holds();
 }
 
-// `tidelock run` would give such a lease back, and go to the back of the line.
-TEST_F(TurnBeforeAnOutage, IsNotHandedOverInDoubt) {
+// `tidelock run` would give such a lease back, and go to the back of the wait queue.
+TEST_F(OfferBeforeAnOutage, IsNotHandedOverInDoubt) {
   cyd.auto_renew = true;
   sit_out(4s);
   sit_out_another(2400ms);
   EXPECT_EQ(world.await(cyds).holdings.at(0)->standing(world.now), Standing::kHeld);
 }
 
-TEST_F(TurnBeforeAnOutage, IsKeptThoughEveryRenewalMeetsAnOutage) {
+TEST_F(OfferBeforeAnOutage, IsKeptThoughEveryRenewalMeetsAnOutage) {
   sit_out(4s);
-  for (int i = 0; i < Acquirer::kMaxTurnRenewals; ++i) {
+  for (int i = 0; i < Acquirer::kMaxOfferRenewals; ++i) {
     ASSERT_FALSE(*cyds);
     sit_out_another(4s);
   }
@@ -233,7 +233,7 @@ TEST_F(TurnBeforeAnOutage, IsKeptThoughEveryRenewalMeetsAnOutage) {
   KNOWN_ISSUE(cyds->has_value());
 }
 
-TEST_F(TurnBeforeAnOutage, DoesNotKeepAWaitFromBeingStopped) {
+TEST_F(OfferBeforeAnOutage, DoesNotKeepAWaitFromBeingStopped) {
   sit_out(1min);
   cyd.deaf = true;
   cyd.acquirer.stop_waiting(world.now);
@@ -275,7 +275,7 @@ TEST_F(Waiting, APlaceThatWasWonAsAnOutageBeganIsKept) {
   EXPECT_EQ(cyds->value().ending, Ending::kGranted);
 }
 
-TEST_F(Waiting, AWaitThatWonItsTurnTooLateDoesNotClaimToHaveDoneNothing) {
+TEST_F(Waiting, AWaitThatWonItsOfferTooLateDoesNotClaimToHaveDoneNothing) {
   const auto cyds = world.user().acquire("printer", 1min, 1min);
   world.run_for(10ms);
   pass_unheard(*adas, bob);
@@ -286,7 +286,7 @@ TEST_F(Waiting, AWaitThatWonItsTurnTooLateDoesNotClaimToHaveDoneNothing) {
   EXPECT_EQ(world.await(bobs).ending, Ending::kTooLate);
 }
 
-TEST_F(Waiting, WhenTheWaitIsOverItLeavesTheLine) {
+TEST_F(Waiting, WhenTheWaitIsOverItLeavesTheQueue) {
   EXPECT_EQ(world.await(bobs).ending, Ending::kWaitOver);
   world.run_for(1ms);
   EXPECT_EQ(world.service.census().waiters, 0);

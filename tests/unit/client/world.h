@@ -11,7 +11,7 @@
 #include <set>
 
 #include "client/acquirer.h"
-#include "leases/cost.h"
+#include "leases/admission/cost.h"
 #include "support/known_issue.h"
 #include "unit/client/service.h"
 

@@ -408,6 +408,18 @@ TEST_F(Queueing, UpkeepPassesABacklogOverARate) {
   EXPECT_EQ(count(serve(), bob), 1);
 }
 
+// The rate has been paid for none of them when the upkeep arrives.
+TEST_F(Queueing, UpkeepPassesABacklogOverARateThatArrivesWithIt) {
+  principals.front().policy.quota.rate = 200;
+  restart({.abandon_after = 1min});
+  call(bob);
+  serve();
+  run_for(300ms);
+  call(ada, 1000);
+  call(ada, 1, kUpkeep);
+  EXPECT_EQ(std::ranges::count(serve(), kUpkeep, &Forwarded::body), 1);
+}
+
 TEST_F(Queueing, AFloodOfUpkeepLeavesHalfOfTheTurnsAndDelaysNoOtherUpkeep) {
   add_busy_hosts(200);
   call(bob, 1000);

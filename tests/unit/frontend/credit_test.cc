@@ -13,7 +13,7 @@ namespace tidelock::frontend {
 namespace {
 
 // Frontends with endless backlogs, and a group that executes their calls in order. A call is
-// answered once it is executed and saved.
+// answered once it is executed and committed.
 struct CreditedGroup : testing::Test {
   static constexpr Duration kStep = 100us;
   static constexpr std::uint32_t kWindow = 4096;
@@ -36,12 +36,12 @@ struct CreditedGroup : testing::Test {
       stalled_until = now + kStep * (random() % 400);
     }
     executed = std::min<std::size_t>(executed + capacity * kStep / 1s, log.size());
-    for (; executed > 0 && log.front().at + time_to_save <= now; --executed, log.pop_front()) {
+    for (; executed > 0 && log.front().at + time_to_commit <= now; --executed, log.pop_front()) {
       --senders[log.front().sender].in_flight;
       ++senders[log.front().sender].answered;
       senders[log.front().sender].credit.note_answered(1);
       longest = std::max(longest, now - log.front().at);
-      hold.note_answer(time_to_save, now);
+      hold.note_answer(time_to_commit, now);
     }
     for (Sender& sender : senders) {
       sender.credit.set_hold(hold.at(0ns));
@@ -70,7 +70,7 @@ struct CreditedGroup : testing::Test {
   }
 
   std::int64_t capacity = 400'000;
-  Duration time_to_save = 2ms;
+  Duration time_to_commit = 2ms;
   Duration stall_every{};  // On average. A stall of everything lasts up to 40 ms.
   std::vector<Sender> senders{6};
 
@@ -114,10 +114,10 @@ TEST_F(CreditedGroup, TheLogIsSoonShortAgainAfterItSlowsToAQuarter) {
   EXPECT_LT(longest, 40ms);
 }
 
-TEST_F(CreditedGroup, SlowerSavesCostItsRateOnlyForAMoment) {
+TEST_F(CreditedGroup, SlowerCommitsCostItsRateOnlyForAMoment) {
   for (const Duration time : {8ms, 30ms, 100ms}) {
     run_for(1s);
-    time_to_save = time;
+    time_to_commit = time;
     run_for(1s);
     EXPECT_GT(run_for(2s), 0.95) << time / 1ms;
     EXPECT_LT(longest, time * 7 / 2 + 10ms) << time / 1ms;

@@ -9,7 +9,7 @@
 
 #include "base/overloaded.h"
 #include "frontend/frontend.h"
-#include "leases/cost.h"
+#include "leases/admission/cost.h"
 #include "protocol/parsed_batch.h"
 #include "wire/codec.h"
 #include "wire/limits.h"

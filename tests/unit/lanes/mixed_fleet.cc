@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/overloaded.h"
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
 #include "support/relayed.h"
 #include "wire/codec.h"
 
@@ -114,7 +114,7 @@ Operation MixedFleet::rare_operation(Ask& ask) {
   if (kind == 7) return HandOff{handle};
   if (kind == 8) return Adopt{handle, ask.secret};
   if (kind == 9) return SetValue{handle, Bytes(below(48), 'w')};
-  if (kind == 10) return below(2) == 0 ? Operation(Revoke{name()}) : ClearLine{name()};
+  if (kind == 10) return below(2) == 0 ? Operation(Revoke{name()}) : ClearWaitQueue{name()};
   if (kind == 11) return below(4) == 0 ? Operation(Cordon{name(), "why"}) : Uncordon{name()};
   return gang_step(ask);
 }
@@ -157,7 +157,7 @@ KeepAlive MixedFleet::keep_alive(Runner& runner) {
   for (std::uint64_t left = below(3); left > 0; --left)
     request.joins.push_back({seat(), stake(runner).handle});
   for (std::uint64_t left = below(8); left > 0; --left) add_seat(request.leases, seat());
-  for (std::uint64_t left = below(4); left > 0; --left) add_seat(request.places, seat());
+  for (std::uint64_t left = below(4); left > 0; --left) add_seat(request.waiters, seat());
   return request;
 }
 
@@ -177,7 +177,7 @@ void MixedFleet::take(const Ask& ask, const Result& result) {
       [&](const GrantedAll& granted) {
         if (granted.tokens.front() != Token{}) keep(granted.tokens.front());
       },
-      [&](const Queued& queued) { keep(queued.place); },
+      [&](const Queued& queued) { keep(queued.waiter); },
       [&](const Transferred& transferred) { keep(transferred.ticket); },
       [&](const Adopted& adopted) { keep(adopted.token); },
       [&](const AdoptionPending& pending) { keep(pending.ticket); },

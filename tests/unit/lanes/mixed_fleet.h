@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "protocol/batch.h"
 
 namespace tidelock::leases {

@@ -109,7 +109,7 @@ TEST(MixedFleet, GetsEveryKindOfAnswerAndMeetsEachLimit) {
            Renewed{},   Granted{},     GrantedAll{}, Queued{},     Busy{},
            Released{},  Transferred{}, Revoked{},    Lease{},      Page{},
            Validity{},  Recorded{},    KeptAlive{},  HandedOff{},  AdoptionPending{},
-           ValueSet{},  CordonState{}, Inspected{},  GangPage{},   LineCleared{},
+           ValueSet{},  CordonState{}, Inspected{},  GangPage{},   WaitQueueCleared{},
            Committed{}, GuardFailed{}, PartStaged{}, RecordSlice{}}) {
     EXPECT_GT(kinds[kind.index()], 10) << kind.index();
   }

@@ -1,5 +1,5 @@
 // HandOff and Adopt.
-#include "leases/versions.h"
+#include "leases/operations/versions.h"
 #include "unit/leases/reloaded_story.h"
 
 namespace tidelock::leases {
@@ -41,7 +41,7 @@ TEST_F(OldLog, NoneOfTheSchedulersOperationsRunsBeforeTheUpgradeIsFinalized) {
 
 TEST_F(Adoption, AfterAHandOffTheTokenStaysAndNoWaiterGetsIn) {
   const Handle lease = ada.hold("a", {1s, kExclusive, "job"});
-  const Handle place = cat.queue("a");
+  const Handle waiter = cat.queue("a");
   service.pass(900ms);
   ASSERT_TRUE(is<HandedOff>(ada.write(HandOff{lease})));
   EXPECT_EQ(reason(ada.write(Renew{lease})), Reason::kGone);
@@ -53,7 +53,7 @@ TEST_F(Adoption, AfterAHandOffTheTokenStaysAndNoWaiterGetsIn) {
   EXPECT_EQ(adopted.name, "a");
   EXPECT_EQ(service.get("a").holders.at(0).remaining, 1s);
   EXPECT_EQ(service.get("a").holders.at(0).value, "job");
-  EXPECT_TRUE(is<Queued>(cat.write(Confirm{place})));
+  EXPECT_TRUE(is<Queued>(cat.write(Confirm{waiter})));
   expect_powerless(lease);
   EXPECT_TRUE(is<Renewed>(bob.write(Renew{{lease.token, kNew}})));
   EXPECT_THAT(events(), ElementsAre(Event::kGranted, Event::kUpdated));
@@ -116,11 +116,11 @@ TEST_F(Adoption, AnAdopterThatDiesFreesTheNameAfterOneTtl) {
   const Handle lease = ada.hold("a");
   service.pass(500ms);
   seize(lease);
-  const Handle place = cat.queue("a");
+  const Handle waiter = cat.queue("a");
   service.pass(999ms);
   EXPECT_THAT(service.take_called(), IsEmpty());
   service.pass(1ms);
-  EXPECT_THAT(service.take_called(), ElementsAre(place.token));
+  EXPECT_THAT(service.take_called(), ElementsAre(waiter.token));
 }
 
 TEST_F(Adoption, ASharerKeepsExactlyItsOwnPlace) {
@@ -150,12 +150,12 @@ TEST_F(Adoption, ItDoesNotEscapeARevocation) {
 
 TEST_F(Adoption, WhoeverUsesAnothersHandleForANewTokenNeedsRoomInItsOwnQuota) {
   const Handle lease = ada.hold("a");
-  const Handle place = cat.queue("a");
+  const Handle waiter = cat.queue("a");
   User full = user_with({{{Right::kHold, "a"}}, {.leases = 0}});
   EXPECT_EQ(reason(full.write(Transfer{lease, kNew})), Reason::kFull);
   as<Released>(full.write(Release{lease}));
-  EXPECT_EQ(reason(full.write(Confirm{place})), Reason::kFull);
-  as<Granted>(cat.write(Confirm{place}));
+  EXPECT_EQ(reason(full.write(Confirm{waiter})), Reason::kFull);
+  as<Granted>(cat.write(Confirm{waiter}));
 }
 
 TEST_F(Adoption, ARefusalLeavesTheLeaseWithItsHolder) {

@@ -1,8 +1,8 @@
 // Anchors, which are etcd's leases: their rules, their pace, and what a snapshot or a loss keeps.
 #include <random>
 
+#include "leases/admission/traits.h"
 #include "leases/records/record_store.h"
-#include "leases/traits.h"
 #include "unit/leases/record_story.h"
 
 namespace tidelock::leases {

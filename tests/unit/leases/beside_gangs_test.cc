@@ -1,4 +1,4 @@
-// J2: lone waiters that stand in line with gangs are served in order of arrival.
+// J2: lone waiters that stand in the wait queue with gangs are served in order of arrival.
 #include <list>
 #include <random>
 
@@ -9,11 +9,11 @@ namespace {
 
 struct BesideGangs : Gangs {
   // Whether a keep-alive tells the waiter to confirm.
-  bool is_called(const User& user, Handle place) {
-    KeepAlive request{.client = user.id, .joins = {{0, place}}};
+  bool is_called(const User& user, Handle waiter) {
+    KeepAlive request{.client = user.id, .joins = {{0, waiter}}};
     request.beat = ++beat;
     request.acknowledged = user.number;
-    add_seat(request.places, 0);
+    add_seat(request.waiters, 0);
     return has_seat(as<KeptAlive>(service.send(request, user.caller)).called, 0);
   }
   void pass_while_waiting(Job& job, Duration time) {
@@ -24,45 +24,45 @@ struct BesideGangs : Gangs {
   Beat beat;
 };
 
-// The line of "a" has a lone waiter, and behind it a gang that also needs "b".
+// The wait queue of "a" has a lone waiter, and behind it a gang that also needs "b".
 struct AheadOfAGang : BesideGangs {
   AheadOfAGang() { later.ask(); }
 
   Handle a = cat.hold("a", {1min});
   Handle b = cat.hold("b", {1min});
-  Handle place = bob.queue("a");
+  Handle waiter = bob.queue("a");
   Job later{ada, "later", {"a", "b"}};
 };
 
-TEST_F(AheadOfAGang, AWaiterThatMissedItsTurnTakesTheNameBack) {
+TEST_F(AheadOfAGang, AWaiterThatMissedItsOfferTakesTheNameBack) {
   cat.release(a);
   pass_while_waiting(later, 600ms);
-  const Result result = bob.write(Confirm{place});
+  const Result result = bob.write(Confirm{waiter});
   ASSERT_TRUE(is<Granted>(result));
   cat.release(b);
   EXPECT_EQ(stage(later), kWaiting);
-  bob.release({as<Granted>(result).token, place.secret});
+  bob.release({as<Granted>(result).token, waiter.secret});
   EXPECT_EQ(stage(later), kHeld);
 }
 
 TEST_F(AheadOfAGang, AWaiterThatWasSilentIsCalledAtItsNextKeepAlive) {
-  EXPECT_FALSE(is_called(bob, place));
+  EXPECT_FALSE(is_called(bob, waiter));
   pass_while_waiting(later, 4s);
   cat.release(a);
-  ASSERT_TRUE(is_called(bob, place));
-  EXPECT_TRUE(is<Granted>(bob.write(Confirm{place})));
+  ASSERT_TRUE(is_called(bob, waiter));
+  EXPECT_TRUE(is<Granted>(bob.write(Confirm{waiter})));
 }
 
 TEST_F(AheadOfAGang, AWaiterThatNeverConfirmsDelaysNobody) {
   cat.release(a);
   pass_while_waiting(later, 600ms);
-  is_called(bob, place);
+  is_called(bob, waiter);
   cat.release(b);
   EXPECT_EQ(later.confirm(), kHeld);
 }
 
 TEST_F(AheadOfAGang, AWaiterBehindItTakesNothing) {
-  bob.release(place);
+  bob.release(waiter);
   const Handle behind = bob.queue("a");
   cat.release(a);
   EXPECT_FALSE(is_called(bob, behind));
@@ -71,14 +71,14 @@ TEST_F(AheadOfAGang, AWaiterBehindItTakesNothing) {
 
 TEST_F(BesideGangs, NoWaiterTakesANameFromAGangThatIsBeingGranted) {
   const Handle held = cat.hold("m/999", {1min});
-  const Handle place = bob.queue("m/999");
+  const Handle waiter = bob.queue("m/999");
   Job job(ada, "job", machines(5000));
   job.ask();
   cat.release(held);
   service.pass(600ms);
   ASSERT_EQ(job.confirm(), kGranting);
-  EXPECT_FALSE(is_called(bob, place));
-  EXPECT_TRUE(is<Queued>(bob.write(Confirm{place})));
+  EXPECT_FALSE(is_called(bob, waiter));
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{waiter})));
   EXPECT_EQ(stage(job), kHeld);
 }
 
@@ -87,7 +87,7 @@ TEST_F(BesideGangs, NobodyPassesAWaiterThatIsHeardInTime) {
   struct Waiter {
     User user;
     Bytes name;
-    Handle place;
+    Handle waiter;
     bool polls = false;
   };
   const std::vector names = machines(120, 100);
@@ -98,7 +98,7 @@ TEST_F(BesideGangs, NobodyPassesAWaiterThatIsHeardInTime) {
   std::size_t gang_grants = 0;
   const auto expect_nobody_before = [&](Token arrival, const Bytes& name) {
     for (const Waiter& other : waiters)
-      EXPECT_FALSE(other.name == name && other.place.token < arrival) << name;
+      EXPECT_FALSE(other.name == name && other.waiter.token < arrival) << name;
   };
   for (int round = 0; round < 2000 && !HasFailure(); ++round) {
     if (dice() % 20 == 0) {
@@ -112,7 +112,7 @@ TEST_F(BesideGangs, NobodyPassesAWaiterThatIsHeardInTime) {
     if (User user(service); waiters.size() < 20) {
       const Result result = user.write(wait);
       if (const auto* queued = std::get_if<Queued>(&result)) {
-        waiters.push_back({user, wait.name, {queued->place, wait.secret}, dice() % 2 == 0});
+        waiters.push_back({user, wait.name, {queued->waiter, wait.secret}, dice() % 2 == 0});
       } else {
         expect_nobody_before(as<Granted>(result).token, wait.name);
       }
@@ -135,11 +135,11 @@ TEST_F(BesideGangs, NobodyPassesAWaiterThatIsHeardInTime) {
     waiters.reverse();  // So that neither the earlier nor the later ones always ask first.
     for (auto next = waiters.begin(); next != waiters.end();) {
       const auto one = next++;
-      if (!one->polls && !is_called(one->user, one->place)) continue;
-      const Result result = one->user.write(Confirm{one->place});
+      if (!one->polls && !is_called(one->user, one->waiter)) continue;
+      const Result result = one->user.write(Confirm{one->waiter});
       if (is<Queued>(result)) continue;
       EXPECT_TRUE(is<Granted>(result));
-      expect_nobody_before(one->place.token, one->name);
+      expect_nobody_before(one->waiter.token, one->name);
       waiters.erase(one);
       ++lone_grants;
     }

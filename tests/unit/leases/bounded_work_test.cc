@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "leases/machine/lines.h"
+#include "leases/machine/wait_queues.h"
 #include "unit/leases/harness.h"
 
 namespace tidelock::leases {
@@ -44,7 +44,7 @@ TEST_F(BoundedWork, ARequestClearsOnlyAFewExpiredSharersButCountsNone) {
   }
   const std::size_t before = leases();
   const Lease seen = as<Busy>(bob.write(all)).lease;
-  EXPECT_LT(before - leases(), 2 * Lines::kStepsAtOnce);
+  EXPECT_LT(before - leases(), 2 * WaitQueues::kStepsAtOnce);
   EXPECT_EQ(seen.holder_count, 1);
   EXPECT_EQ(seen.holders.at(0).token, survivor.token);
 
@@ -70,9 +70,9 @@ TEST_F(BoundedWork, AWaiterThatIsToldItsPlaceIsGoneIsNoLongerCountedThoughTheSwe
   for (int n = 0; n < 5000; ++n) ada.hold(std::to_string(n), {1s});
   ada.hold("printer", {1h});
   cat.queue("printer");
-  const Handle place = bob.queue("printer", {1s}, 1s);
+  const Handle waiter = bob.queue("printer", {1s}, 1s);
   service.pass(1s);
-  EXPECT_EQ(reason(bob.write(Confirm{place})), Reason::kGone);
+  EXPECT_EQ(reason(bob.write(Confirm{waiter})), Reason::kGone);
   EXPECT_EQ(service.get("printer").waiter_count, 1);
 }
 

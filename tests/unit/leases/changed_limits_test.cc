@@ -1,6 +1,6 @@
 // The lease machine, as ClusterConfig entries change its version and its limits.
 #include "leases/logged_limits.h"
-#include "leases/versions.h"
+#include "leases/operations/versions.h"
 #include "unit/leases/random_operations.h"
 
 namespace tidelock::leases {

@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
 #include "unit/leases/reloaded_story.h"
 
 namespace tidelock::leases {
@@ -15,7 +15,7 @@ namespace {
 struct Stake {
   Bytes name;
   Handle handle;
-  Duration believes_until{};
+  Duration valid_until{};
   std::vector<Bytes> members;  // Of the gang that it asks for.
   bool is_granted = false;     // That gang,
   bool is_listed = false;      // which it then believes in.
@@ -42,7 +42,7 @@ class Melee {
       std::swap(stakes_[below(stakes_.size())], stakes_.front());
       use(stakes_.front());
     }
-    check_beliefs();
+    check_validities();
   }
 
   void drain() {
@@ -63,8 +63,8 @@ class Melee {
   Result write(Operation operation) {
     return users_[below(users_.size())].write(std::move(operation));
   }
-  [[nodiscard]] bool believes(const Stake& stake) const {
-    return service.clock < stake.believes_until;
+  [[nodiscard]] bool is_valid(const Stake& stake) const {
+    return service.clock < stake.valid_until;
   }
 
   // Adds whatever handle the result gives, as the successor of `old`.
@@ -74,7 +74,7 @@ class Melee {
     };
     if (is<Granted>(result)) add(as<Granted>(result).token, service.clock + kTtl);
     if (is<Adopted>(result)) add(as<Adopted>(result).token, service.clock + kTtl);
-    if (is<Queued>(result) && old.handle == Handle{}) add(as<Queued>(result).place);
+    if (is<Queued>(result) && old.handle == Handle{}) add(as<Queued>(result).waiter);
     if (is<Transferred>(result)) add(as<Transferred>(result).ticket);
     if (is<AdoptionPending>(result)) add(as<AdoptionPending>(result).ticket);
   }
@@ -90,7 +90,7 @@ class Melee {
   void intervene(const Bytes& name) {
     const unsigned draw = below(8);
     if (draw == 0) write(Revoke{name});
-    if (draw == 1) write(ClearLine{name});
+    if (draw == 1) write(ClearWaitQueue{name});
     if (draw == 2) write(Cordon{*cordoned_.insert(name).first});
     if (draw > 2 && !cordoned_.empty())
       write(Uncordon{cordoned_.extract(cordoned_.begin()).value()});
@@ -99,14 +99,14 @@ class Melee {
   void use(Stake& stake) {
     const Secret secret = new_secret();
     const unsigned draw = below(stake.name.starts_with("job") ? 60 : 6);
-    if (!believes(stake)) return use_unbelieved(stake, secret);
+    if (!is_valid(stake)) return use_unbelieved(stake, secret);
     if (draw > 5) return work_on_gang(stake);
-    if (draw < 3) stake.believes_until = {};
+    if (draw < 3) stake.valid_until = {};
     const std::array<Operation, 6> choices{
         Release{stake.handle},       Transfer{stake.handle, secret}, HandOff{stake.handle},
         Adopt{stake.handle, secret}, SetValue{stake.handle, "v"},    Renew{stake.handle}};
     const Result result = write(choices.at(draw));
-    if (is<Renewed>(result)) stake.believes_until = service.clock + kTtl;
+    if (is<Renewed>(result)) stake.valid_until = service.clock + kTtl;
     take(result, stake, secret);
   }
 
@@ -158,13 +158,13 @@ class Melee {
     }
   }
 
-  void check_beliefs() const {
-    std::set<ByteView> believed;
+  void check_validities() const {
+    std::set<ByteView> valid;
     for (const Stake& stake : stakes_) {
-      if (!believes(stake)) continue;
-      EXPECT_TRUE(believed.insert(stake.name).second) << stake.name;
+      if (!is_valid(stake)) continue;
+      EXPECT_TRUE(valid.insert(stake.name).second) << stake.name;
       if (!stake.is_listed) continue;
-      for (const Bytes& name : stake.members) EXPECT_TRUE(believed.insert(name).second) << name;
+      for (const Bytes& name : stake.members) EXPECT_TRUE(valid.insert(name).second) << name;
     }
   }
 

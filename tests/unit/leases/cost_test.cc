@@ -1,8 +1,8 @@
-#include "leases/cost.h"
+#include "leases/admission/cost.h"
 
 #include <gtest/gtest.h>
 
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "wire/codec.h"
 #include "wire/limits.h"
 

@@ -10,11 +10,11 @@ struct DeadWaiters : Story {
   }
 
   // Polls as slowly as any client does, and confirms when it is called. Gives up after a minute.
-  Duration time_until_granted(User& waiter, Handle place) {
+  Duration time_until_granted(User& waiter, Handle entry) {
     Duration waited{};
     for (; waited < 1min; waited += kTick, service.pass(kTick)) {
-      const bool called = std::ranges::count(service.take_called(), place.token) > 0;
-      if ((called || waited % 1s == 0s) && is<Granted>(waiter.write(Confirm{place}))) break;
+      const bool called = std::ranges::count(service.take_called(), entry.token) > 0;
+      if ((called || waited % 1s == 0s) && is<Granted>(waiter.write(Confirm{entry}))) break;
     }
     return waited;
   }
@@ -22,7 +22,7 @@ struct DeadWaiters : Story {
 
 TEST_F(DeadWaiters, DelayTheFirstLiveOneByUnderFourSecondsHoweverManyTheyAre) {
   for (const std::size_t dead : {1, 7, 120, 199'999}) {
-    service.pass(kSkippedPlaceLasts + 20s);
+    service.pass(kSkippedWaiterLasts + 20s);
     service.pass(1s - service.clock % 1s + 1ms);  // At this moment they stay active for longest.
     ada.hold("leader", {kMinTtl});
     queue_and_die(dead);
@@ -46,7 +46,7 @@ TEST_F(DeadWaiters, KeepNoSharerAndNoNewcomerOut) {
 TEST_F(DeadWaiters, GiveTheirRoomBackInHalfAMinute) {
   ada.hold("leader", {1h});
   queue_and_die(1000);
-  service.pass(kWaiterSilence + kSkippedPlaceLasts + 100ms);
+  service.pass(kWaiterSilence + kSkippedWaiterLasts + 100ms);
   EXPECT_EQ(service.machine.census().waiters, 0);
 }
 
@@ -54,7 +54,7 @@ TEST_F(DeadWaiters, ALiveOneThatWasCutOffComesBackToItsPlace) {
   const Handle lease = ada.hold("leader", {1h});
   const Handle bobs = bob.queue("leader");
   const Handle cats = cat.queue("leader");
-  service.pass(kSkippedPlaceLasts);
+  service.pass(kSkippedWaiterLasts);
   ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
 
   EXPECT_EQ(as<Queued>(cat.write(Confirm{cats})).ahead, 0);
@@ -66,13 +66,13 @@ TEST_F(DeadWaiters, ALiveOneThatWasCutOffComesBackToItsPlace) {
 
 TEST_F(DeadWaiters, AnOutageMakesNobodyLookDead) {
   const Handle lease = ada.hold("leader", {1h});
-  const Handle place = bob.queue("leader");
+  const Handle entry = bob.queue("leader");
   service.tick_at(service.clock + 1h);
   ada.release(lease);
-  EXPECT_THAT(service.take_called(), ElementsAre(place.token));
+  EXPECT_THAT(service.take_called(), ElementsAre(entry.token));
 }
 
-TEST_F(DeadWaiters, AClientIsNotKeptOutByAPlaceThatItNeverHeardOf) {
+TEST_F(DeadWaiters, AClientIsNotKeptOutByAWaitThatItNeverHeardOf) {
   const Handle lease = ada.hold("leader");
   const Handle forgotten = bob.queue("leader");
   ada.release(lease);
@@ -81,7 +81,7 @@ TEST_F(DeadWaiters, AClientIsNotKeptOutByAPlaceThatItNeverHeardOf) {
   EXPECT_EQ(reason(bob.write(Confirm{forgotten})), Reason::kGone);
 }
 
-TEST_F(DeadWaiters, AForgottenPlaceKeepsNobodyOutThoughItFillsTheQuota) {
+TEST_F(DeadWaiters, AForgottenWaiterKeepsNobodyOutThoughItFillsTheQuota) {
   const Administer::Add one_lease{{{{Right::kHold, ""}}, {.leases = 1}}};
   User runner(service, as<Principal>(ada.write(Administer{"runners", one_lease})).credential);
   const Handle lease = ada.hold("leader");
@@ -92,7 +92,7 @@ TEST_F(DeadWaiters, AForgottenPlaceKeepsNobodyOutThoughItFillsTheQuota) {
   EXPECT_TRUE(is<Granted>(runner.try_acquire("leader")));
 }
 
-TEST_F(DeadWaiters, AForgottenPlaceMakesRoomForOneMemberOfASet) {
+TEST_F(DeadWaiters, AForgottenWaiterMakesRoomForOneMemberOfASet) {
   const Administer::Add two_leases{{{{Right::kHold, ""}}, {.leases = 2}}};
   User runner(service, as<Principal>(ada.write(Administer{"runners", two_leases})).credential);
   const Handle lease = ada.hold("leader");
@@ -106,7 +106,7 @@ TEST_F(DeadWaiters, AForgottenPlaceMakesRoomForOneMemberOfASet) {
 }
 
 // Another thread of the waiter's client may be the first to get through after a partition.
-TEST_F(DeadWaiters, AskingAgainForANameThatIsTakenDoesNotEndASkippedPlace) {
+TEST_F(DeadWaiters, AskingAgainForANameThatIsTakenDoesNotEndASkippedWaiter) {
   const Handle lease = ada.hold("leader", {1h});
   const Handle first = bob.queue("leader");
   const Handle second = cat.queue("leader");
@@ -118,17 +118,17 @@ TEST_F(DeadWaiters, AskingAgainForANameThatIsTakenDoesNotEndASkippedPlace) {
   EXPECT_THAT(service.take_called(), ElementsAre(first.token));
 }
 
-TEST_F(DeadWaiters, ACallThatIsRefusedForAnotherNameDoesNotEndASkippedPlace) {
+TEST_F(DeadWaiters, ACallThatIsRefusedForAnotherNameDoesNotEndASkippedWaiter) {
   ada.hold("printer", {1h});
   const Handle lease = ada.hold("leader", {1h});
-  const Handle place = bob.queue("leader");
+  const Handle entry = bob.queue("leader");
   service.pass(7s);
   ada.release(lease);
   EXPECT_TRUE(is<Busy>(bob.write(AcquireAll{{{"leader", {1}}, {"printer", {2}}}, {1s}})));
-  EXPECT_TRUE(is<Granted>(bob.write(Confirm{place})));
+  EXPECT_TRUE(is<Granted>(bob.write(Confirm{entry})));
 }
 
-TEST_F(DeadWaiters, ClearingALineEndsTheOldestPlacesFirstAndNoLease) {
+TEST_F(DeadWaiters, ClearingAQueueEndsTheOldestWaitersFirstAndNoLease) {
   const Handle lease = ada.hold("leader", {1h});
   const Handle oldest = cat.queue("leader");
   queue_and_die(39);
@@ -136,10 +136,10 @@ TEST_F(DeadWaiters, ClearingALineEndsTheOldestPlacesFirstAndNoLease) {
   service.pass(1s);
   cat.write(Confirm{oldest});
 
-  EXPECT_THAT(as<LineCleared>(cat.write(ClearLine{"leader"})), testing::FieldsAre(32, 9));
+  EXPECT_THAT(as<WaitQueueCleared>(cat.write(ClearWaitQueue{"leader"})), testing::FieldsAre(32, 9));
   EXPECT_EQ(reason(cat.write(Confirm{oldest})), Reason::kGone);
   EXPECT_TRUE(is<Queued>(bob.write(Confirm{live})));
-  EXPECT_THAT(as<LineCleared>(cat.write(ClearLine{"leader"})), testing::FieldsAre(9, 0));
+  EXPECT_THAT(as<WaitQueueCleared>(cat.write(ClearWaitQueue{"leader"})), testing::FieldsAre(9, 0));
   EXPECT_EQ(reason(bob.write(Confirm{live})), Reason::kGone);
   EXPECT_TRUE(service.validate("leader", lease.token));
 }

@@ -2,7 +2,7 @@
 #include <deque>
 #include <random>
 
-#include "leases/streams.h"
+#include "leases/streams/streams.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -192,12 +192,12 @@ TEST_F(DeferredChanges, ALoneWaiterGetsTheLastNameOfADeadGangAtItsDeadline) {
   const Duration deadline = service.clock + 1s;
   Job dead(ada, "dead", machines(kMaxGang), 1s);
   ASSERT_EQ(win(dead, "dead").size(), kMaxGang);
-  const Handle place = bob.queue("m/9999");
+  const Handle waiter = bob.queue("m/9999");
   service.pass(deadline - 1ms - service.clock);
-  ASSERT_TRUE(is<Queued>(bob.write(Confirm{place})));
+  ASSERT_TRUE(is<Queued>(bob.write(Confirm{waiter})));
   service.pass(1ms);
   EXPECT_EQ(told_of("m/9999").back().event, Event::kExpired);
-  EXPECT_TRUE(is<Granted>(bob.write(Confirm{place})));
+  EXPECT_TRUE(is<Granted>(bob.write(Confirm{waiter})));
 }
 
 TEST_F(DeferredChanges, APrincipalWithManyGangsGetsNoMoreTimeThanAnother) {
@@ -253,7 +253,7 @@ TEST_F(DeferredChanges, ARevokedSharerThatReleasesAtOnceIsShownAsRevoked) {
   EXPECT_TRUE(told.front() == Event::kRevoked);
 }
 
-TEST_F(DeferredChanges, AWaitingGangLeavesItsLinesWhenItsLeaseIsHandedOff) {
+TEST_F(DeferredChanges, AWaitingGangLeavesItsQueuesWhenItsLeaseIsHandedOff) {
   bob.hold("a", {1min});
   Job job(ada, "job", {"a", "b"});
   job.ask();

@@ -31,9 +31,9 @@ TEST_F(EndedGangs, AreClearedOverManySlotsAndNeverCalledBusy) {
   EXPECT_GT(service.machine.census().waiters, 8500);
   hasty.ask(0ms);
   EXPECT_EQ(hasty.confirm(), kEnded);  // Its caller begins again.
-  const Handle place = bob.queue("machine");
+  const Handle waiter = bob.queue("machine");
   service.pass(50ms);
-  EXPECT_TRUE(is<Granted>(bob.write(Confirm{place})));
+  EXPECT_TRUE(is<Granted>(bob.write(Confirm{waiter})));
 }
 
 struct DeadScheduler : Gangs {

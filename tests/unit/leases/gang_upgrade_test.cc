@@ -45,7 +45,8 @@ TEST(GangsAtVersion2, OverlappingOnesAreGrantedInTheOrderOfTheirLastParts) {
 }
 
 // The upgrade meets the first gang being granted or held, and the next two before, while or after
-// they join their lines. The fourth has half of its names by then, and the last begins afterwards.
+// they join their wait queues. The fourth has half of its names by then, and the last begins
+// afterwards.
 TEST(GangsInAnUpgrade, AreGrantedInTheirOrderWhereverItMeetsThem) {
   using enum GangStage;
   for (Millis pause = 0ms; pause <= 14ms; pause += 2ms) {
@@ -86,7 +87,7 @@ TEST(GangsInAnUpgrade, AreGrantedInTheirOrderWhereverItMeetsThem) {
       ASSERT_EQ(service.machine.census().leases, 1000 + jobs.size() - order.size() + 1);
       ada.release(job.lease);
     }
-    std::erase(order, 4);  // It passes those that had no place yet.
+    std::erase(order, 4);  // It passes those that were not queued yet.
     EXPECT_THAT(order, ElementsAre(0, 1, 2, 3));
   }
 }

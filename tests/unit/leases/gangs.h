@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
 #include "unit/leases/reloaded_story.h"
 
 namespace tidelock::leases {

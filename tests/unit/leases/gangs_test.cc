@@ -3,7 +3,7 @@
 #include <deque>
 #include <random>
 
-#include "leases/versions.h"
+#include "leases/operations/versions.h"
 
 namespace tidelock::leases {
 namespace {
@@ -43,14 +43,14 @@ TEST_F(Gangs, TheLargestIsGrantedInSmallStepsAndOneRenewalKeepsItAll) {
 TEST_F(Gangs, AReleaseFreesEveryNameAtOnceThoughTheRowsGoLater) {
   Job job(ada, "job", machines(5000));
   const Members all = win(job, "job");
-  const Handle place = cat.queue("m/998");
+  const Handle waiter = cat.queue("m/998");
   ada.release(job.lease);
   EXPECT_EQ(service.get("m/999").holder_count, 0);
   EXPECT_FALSE(service.validate("m/999", all.at("m/999")));
   EXPECT_GT(bob.hold("m/999").token, all.at("m/999"));
   EXPECT_GT(claims(), 4900);
   service.pass(40ms);
-  cat.confirm(place);
+  cat.confirm(waiter);
   EXPECT_EQ(claims(), 2);
 }
 
@@ -98,7 +98,7 @@ TEST_F(Gangs, TheirMembersDoNotSlowTheKeepAlivesOfLoneWaiters) {
   Job job(ada, "job", machines(10'000));
   job.ask();
   KeepAlive beat{.client = bob.id, .beat = {1}, .joins = {{0, bob.queue("printer")}}};
-  add_seat(beat.places, 0);
+  add_seat(beat.waiters, 0);
   EXPECT_EQ(as<KeptAlive>(service.send(beat, bob.caller)).pause, 200ms);
 }
 
@@ -126,7 +126,7 @@ TEST_F(Gangs, OverlappingOnesWhosePartsComeMixedAreAllGrantedInTurn) {
   }
 }
 
-TEST_F(Gangs, OneThatWaitsEndsBySilenceByItsWaitByACancelOrWithAClearedLine) {
+TEST_F(Gangs, OneThatWaitsEndsBySilenceByItsWaitByACancelOrWithAClearedQueue) {
   bob.hold("a", {1min});
   Job job(ada, "job", {"a", "b"});
   job.ask();
@@ -139,7 +139,7 @@ TEST_F(Gangs, OneThatWaitsEndsBySilenceByItsWaitByACancelOrWithAClearedLine) {
   job.step(GangStep::Cancel{});
   EXPECT_EQ(claims(), 2);
   job.ask();
-  cat.write(ClearLine{"b"});
+  cat.write(ClearWaitQueue{"b"});
   EXPECT_EQ(reason(settle(job)), Reason::kGone);
   EXPECT_EQ(claims(), 2);
 }
@@ -174,7 +174,7 @@ TEST_F(Gangs, NothingButTheEndOfItsLeaseTakesAGrantedMemberAway) {
   job.ask();
   service.pass(kTick);
   EXPECT_EQ(job.confirm(), kGranting);
-  EXPECT_EQ(as<LineCleared>(cat.write(ClearLine{"m/999"})).removed, 0);
+  EXPECT_EQ(as<WaitQueueCleared>(cat.write(ClearWaitQueue{"m/999"})).removed, 0);
   EXPECT_EQ(as<CordonState>(cat.write(Cordon{"m/998"})).holders, 1);
   job.step(GangStep::Cancel{});
   EXPECT_EQ(stage(job), kHeld);
@@ -233,10 +233,10 @@ TEST_F(Gangs, ACordonOrAPreemptionTakesANameThatIsOnlyKeptForOne) {
   job.ask();
   cat.write(Cordon{"a"});
   EXPECT_EQ(stage(job), kWaiting);
-  const Token place = as<Queued>(bob.write(Preempt{{"b", {9}, {1s}, 1min}})).place;
+  const Token waiter = as<Queued>(bob.write(Preempt{{"b", {9}, {1s}, 1min}})).waiter;
   cat.write(Uncordon{"a"});
   EXPECT_EQ(stage(job), kWaiting);
-  bob.release(bob.confirm({place, {9}}));
+  bob.release(bob.confirm({waiter, {9}}));
   const GangStep confirm{job.lease, job.plan.digest, GangStep::Confirm{}};
   EXPECT_EQ(reason(ada.write(Conditional{{"leader", {1}}, confirm})), Reason::kConditionFailed);
   EXPECT_EQ(stage(job), kHeld);
@@ -245,14 +245,14 @@ TEST_F(Gangs, ACordonOrAPreemptionTakesANameThatIsOnlyKeptForOne) {
 TEST_F(Gangs, APreemptorThatReturnsFromASilenceTakesNoMemberOfOneThatIsGranted) {
   const Handle victim = bob.hold("m/999");
   const Secret secret = cat.new_secret();
-  const Handle place{as<Queued>(cat.write(Preempt{{"m/999", secret, {1s}, 1min}})).place, secret};
+  const Handle waiter{as<Queued>(cat.write(Preempt{{"m/999", secret, {1s}, 1min}})).waiter, secret};
   bob.release(victim);
   service.pass(5s);
   Job job(ada, "job", machines(1000));
   job.ask();
   service.pass(100ms);
   ASSERT_EQ(job.confirm(), kGranting);
-  EXPECT_TRUE(is<Queued>(cat.write(Confirm{place})));
+  EXPECT_TRUE(is<Queued>(cat.write(Confirm{waiter})));
   EXPECT_EQ(stage(job), kHeld);
   EXPECT_EQ(service.get("m/999").holders.at(0).value, "job");
 }

@@ -10,7 +10,7 @@
 
 #include "leases/logged_limits.h"
 #include "leases/machine/lease_machine.h"
-#include "leases/operations.h"
+#include "leases/operations/operations.h"
 #include "support/long_leases.h"
 #include "wire/codec.h"
 
@@ -47,7 +47,7 @@ struct Outputs : nopaxos::OutputSink {
     if (const auto* prompt = std::get_if<RenewNow>(&notice)) {
       prompted.emplace_back(output.connection, prompt->lease);
     } else {
-      called.push_back(std::get<YourTurn>(notice).place);
+      called.push_back(std::get<Offer>(notice).waiter);
       called_connections.push_back(output.connection);
     }
   }
@@ -93,7 +93,7 @@ class Service {
   bool validate(const Bytes& name, Token token) {
     return as<Validity>(send(Validate{name, token})).current;
   }
-  // The places that were told of their turn since this was last asked.
+  // The waiters that were told of their offer since this was last asked.
   std::vector<Token> take_called() { return std::exchange(outputs.called, {}); }
 
   LeaseMachine machine;
@@ -127,9 +127,11 @@ class User {
   }
   Handle queue(const Bytes& name, const Terms& terms = {1s}, Millis wait = 1min) {
     const Secret secret = new_secret();
-    return {as<Queued>(write(Acquire{name, secret, terms, wait})).place, secret};
+    return {as<Queued>(write(Acquire{name, secret, terms, wait})).waiter, secret};
   }
-  Handle confirm(Handle place) { return {as<Granted>(write(Confirm{place})).token, place.secret}; }
+  Handle confirm(Handle waiter) {
+    return {as<Granted>(write(Confirm{waiter})).token, waiter.secret};
+  }
   void release(Handle handle) { EXPECT_TRUE(is<Released>(write(Release{handle}))); }
 
   nopaxos::Caller caller;

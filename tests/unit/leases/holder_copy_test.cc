@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "leases/gang_names.h"
+#include "leases/admission/gang_names.h"
 #include "unit/leases/random_operations.h"
 
 namespace tidelock::leases {

@@ -1,7 +1,7 @@
 // The Relay operation: separate contenders, and idempotency keys.
 #include "leases/logged_limits.h"
+#include "leases/operations/versions.h"
 #include "leases/tables/receipt_table.h"
-#include "leases/versions.h"
 #include "support/known_issue.h"
 #include "unit/leases/finalizing.h"
 
@@ -21,9 +21,9 @@ T recorded_as(const Result& result) {
   return as<T>(wire::decode<Result>(as<Recorded>(result).result).value());
 }
 
-// The Confirm of a gateway that joins the line again if it is told to.
-Relay poll_of(Token place, const Relay& call) {
-  Relay poll{Confirm{{place, {1}}}, call.key};
+// The Confirm of a gateway that joins the wait queue again if it is told to.
+Relay poll_of(Token entry, const Relay& call) {
+  Relay poll{Confirm{{entry, {1}}}, call.key};
   poll.key->salt = kNoSalt;
   return poll;
 }
@@ -90,14 +90,14 @@ TEST_F(Relayed, AReceiptHasTheSaltOfTheAttemptThatRan) {
   EXPECT_TRUE(replay_has_its_salt);
 }
 
-TEST_F(Relayed, AKeyedWaitWhosePlaceLapsedInSilenceJoinsAgain) {
+TEST_F(Relayed, AKeyedWaiterThatLapsedInSilenceJoinsAgain) {
   const Handle held = cat.hold("a", {1min});
   const Relay waits{Acquire{"a", {1}, {10s}, 10min}, key_numbered(1)};
-  const Token place = recorded_as<Queued>(ada.write(waits)).place;
+  const Token entry = recorded_as<Queued>(ada.write(waits)).waiter;
   cat.release(held);
   service.pass(40s);
   ASSERT_EQ(service.get("a").waiter_count, 0);
-  EXPECT_EQ(reason(bob.write(poll_of(place, waits))), Reason::kGone);
+  EXPECT_EQ(reason(bob.write(poll_of(entry, waits))), Reason::kGone);
   bob.write(waits);
   const bool is_granted = service.get("a").holder_count == 1;
   EXPECT_TRUE(is_granted);
@@ -170,12 +170,12 @@ TEST_F(Relayed, AWaitHasOneEndThoughTwoGatewaysPollForIt) {
   const Handle held = cat.hold("a");
   const IdempotencyKey key = key_numbered(1);
   const Relay acquire{Acquire{"a", {5}, {1s}, 1min}, key};
-  const Handle place{recorded_as<Queued>(ada.write(acquire)).place, {5}};
-  EXPECT_EQ(recorded_as<Queued>(bob.write(acquire)).place, place.token);
+  const Handle entry{recorded_as<Queued>(ada.write(acquire)).waiter, {5}};
+  EXPECT_EQ(recorded_as<Queued>(bob.write(acquire)).waiter, entry.token);
   cat.release(held);
 
-  const Token token = recorded_as<Granted>(bob.write(Relay{Confirm{place}, key})).token;
-  for (const Relay& late : {acquire, Relay{Confirm{place}, key}, Relay{Release{place}, key}}) {
+  const Token token = recorded_as<Granted>(bob.write(Relay{Confirm{entry}, key})).token;
+  for (const Relay& late : {acquire, Relay{Confirm{entry}, key}, Relay{Release{entry}, key}}) {
     const Result result = ada.write(late);
     EXPECT_TRUE(as<Recorded>(result).replayed);
     EXPECT_EQ(recorded_as<Granted>(result).token, token);
@@ -226,10 +226,10 @@ TEST_F(Relayed, KeysFromAFastClockBlockNoOthersThoughTheyFillMostOfTheRoom) {
 TEST_F(Relayed, AWaitWhoseEndWasRecordedNeverJoinsAgain) {
   cat.hold("a");
   const Relay waits{Acquire{"a", {1}, {10s}, 10min}, key_numbered(1)};
-  const Token place = recorded_as<Queued>(ada.write(waits)).place;
+  const Token entry = recorded_as<Queued>(ada.write(waits)).waiter;
   service.pass(40s);
-  const Relay old_poll{Confirm{{place, {1}}}, waits.key};
-  for (const Relay& step : {old_poll, poll_of(place, waits), waits}) {
+  const Relay old_poll{Confirm{{entry, {1}}}, waits.key};
+  for (const Relay& step : {old_poll, poll_of(entry, waits), waits}) {
     EXPECT_EQ(recorded_as<Failed>(bob.write(step)).reason, Reason::kGone);
   }
 }
@@ -237,41 +237,41 @@ TEST_F(Relayed, AWaitWhoseEndWasRecordedNeverJoinsAgain) {
 TEST_F(Relayed, AWaitThatJoinsAgainHasItsNewSaltAndItsOldEnd) {
   cat.hold("a", {10min});
   Relay waits{Acquire{"a", {1}, {10s}, 45s}, key_numbered(1)};
-  const Token first = recorded_as<Queued>(ada.write(waits)).place;
+  const Token first = recorded_as<Queued>(ada.write(waits)).waiter;
   service.pass(40s);
   ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
   waits.key->salt = {99};
-  const Token second = recorded_as<Queued>(bob.write(waits)).place;
+  const Token second = recorded_as<Queued>(bob.write(waits)).waiter;
   const Result late = ada.write(poll_of(first, waits));
-  EXPECT_EQ(recorded_as<Queued>(late).place, second);
+  EXPECT_EQ(recorded_as<Queued>(late).waiter, second);
   EXPECT_EQ(as<Recorded>(late).salt, waits.key->salt);
   service.pass(5s);
   EXPECT_EQ(recorded_as<Failed>(bob.write(poll_of(second, waits))).reason, Reason::kGone);
 }
 
-TEST_F(Relayed, ClearingTheLineEndsAnAcquireButNotAPreemption) {
+TEST_F(Relayed, ClearingTheQueueEndsAnAcquireButNotAPreemption) {
   const Handle victim = cat.hold("a");
   const Relay waits{Acquire{"a", {1}, {10s}, 1min}, key_numbered(1)};
   const Relay preempts{Preempt{{"a", {1}, {10s}, 1min}}, key_numbered(2)};
-  const Token waiter = recorded_as<Queued>(ada.write(waits)).place;
-  const Token preemptor = recorded_as<Queued>(ada.write(preempts)).place;
-  cat.write(ClearLine{"a"});
+  const Token waiter = recorded_as<Queued>(ada.write(waits)).waiter;
+  const Token preemptor = recorded_as<Queued>(ada.write(preempts)).waiter;
+  cat.write(ClearWaitQueue{"a"});
   cat.release(victim);
   const Handle next = cat.hold("a");
   EXPECT_EQ(recorded_as<Failed>(ada.write(poll_of(waiter, waits))).reason, Reason::kGone);
   EXPECT_EQ(reason(ada.write(poll_of(preemptor, preempts))), Reason::kGone);
-  EXPECT_GT(recorded_as<Queued>(ada.write(preempts)).place, preemptor);
+  EXPECT_GT(recorded_as<Queued>(ada.write(preempts)).waiter, preemptor);
   EXPECT_TRUE(is<Renewed>(cat.write(Renew{next})));
 }
 
 TEST_F(Relayed, APreemptorJoinsAgainThoughItsVictimWasReplaced) {
   const Handle victim = cat.hold("a");
   const Relay preempts{Preempt{{"a", {1}, {10s}, 1min}, victim.token}, key_numbered(1)};
-  const Token place = recorded_as<Queued>(ada.write(preempts)).place;
-  cat.write(ClearLine{"a"});
+  const Token entry = recorded_as<Queued>(ada.write(preempts)).waiter;
+  cat.write(ClearWaitQueue{"a"});
   cat.release(victim);
   const Handle next = cat.hold("a");
-  EXPECT_GT(recorded_as<Queued>(ada.write(preempts)).place, place);
+  EXPECT_GT(recorded_as<Queued>(ada.write(preempts)).waiter, entry);
   EXPECT_TRUE(is<Renewed>(cat.write(Renew{next})));
 }
 
@@ -281,7 +281,7 @@ TEST_F(Relayed, AReceiptTellsWhetherAFailedPreemptionRevokedAnybody) {
   const Handle term = cat.hold("term");
   const Relay in_term{preempt, key_numbered(1), Condition{"term", term.token}};
   recorded_as<Queued>(ada.write(in_term));
-  cat.write(ClearLine{"a"});
+  cat.write(ClearWaitQueue{"a"});
   cat.release(victim);
   cat.release(term);
   cat.hold("a");
@@ -295,11 +295,11 @@ TEST_F(Relayed, AReceiptTellsWhetherAFailedPreemptionRevokedAnybody) {
 TEST_F(Finalizing, KeepsAKeyedWaitAndItsSalt) {
   const Handle held = cat.hold("a");
   const Relay waits{Acquire{"a", {1}, {10s}, 1min}, key_numbered(1)};
-  const Token place = recorded_as<Queued>(ada.write(waits)).place;
-  EXPECT_EQ(recorded_as<Queued>(ada.write(poll_of(place, waits))).place, place);
+  const Token entry = recorded_as<Queued>(ada.write(waits)).waiter;
+  EXPECT_EQ(recorded_as<Queued>(ada.write(poll_of(entry, waits))).waiter, entry);
   finalize();
   cat.release(held);
-  const Token token = recorded_as<Granted>(ada.write(poll_of(place, waits))).token;
+  const Token token = recorded_as<Granted>(ada.write(poll_of(entry, waits))).token;
   EXPECT_EQ(recorded_as<Granted>(bob.write(waits)).token, token);
   EXPECT_EQ(as<Recorded>(bob.write(waits)).salt, waits.key->salt);
 }

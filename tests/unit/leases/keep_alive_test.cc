@@ -1,8 +1,8 @@
 #include <initializer_list>
 
-#include "leases/cost.h"
+#include "leases/admission/cost.h"
 #include "leases/logged_limits.h"
-#include "leases/versions.h"
+#include "leases/operations/versions.h"
 #include "unit/leases/harness.h"
 
 namespace tidelock::leases {
@@ -78,7 +78,7 @@ TEST_F(KeepAlives, KeepNothingThatIsRevokedTransferredOrReleased) {
   service.pass(400ms);
 
   EXPECT_EQ(kept(ada, {.joins = {{3, {ticket, {7}}}}, .leases = mask_of({0, 1, 2, 3})}), "");
-  EXPECT_EQ(kept(ada, {.places = mask_of({0, 3})}), "");
+  EXPECT_EQ(kept(ada, {.waiters = mask_of({0, 3})}), "");
   EXPECT_EQ(remaining("revoked"), 600ms);
   EXPECT_EQ(remaining("transferred"), 600ms);
 }
@@ -227,12 +227,12 @@ TEST_F(KeepAlives, OfClientsThatComeAndGoDoNotPileUp) {
   EXPECT_LT(service.machine.census().groups, 10U);
 }
 
-TEST_F(KeepAlives, KeepAPlaceInLineAndTellOfItsTurnButGrantNothing) {
+TEST_F(KeepAlives, KeepAWaiterAndTellOfItsOfferButGrantNothing) {
   const Handle lease = bob.hold("a", {1min});
-  const Handle place = ada.queue("a");
+  const Handle waiter = ada.queue("a");
   const Handle silent = cat.queue("a");
   for (int second = 0; second < 40; ++second) {
-    const auto answer = as<KeptAlive>(send(ada, {.joins = {{4, place}}, .places = mask_of({4})}));
+    const auto answer = as<KeptAlive>(send(ada, {.joins = {{4, waiter}}, .waiters = mask_of({4})}));
     ASSERT_EQ(answer.kept, mask_of({4}));
     ASSERT_EQ(answer.called, "");
     ASSERT_EQ(answer.pause, 200ms);
@@ -242,10 +242,10 @@ TEST_F(KeepAlives, KeepAPlaceInLineAndTellOfItsTurnButGrantNothing) {
   EXPECT_EQ(kept(ada, {.leases = mask_of({4})}), "");
 
   bob.release(lease);
-  EXPECT_EQ(as<KeptAlive>(send(ada, {.places = mask_of({4})})).called, mask_of({4}));
+  EXPECT_EQ(as<KeptAlive>(send(ada, {.waiters = mask_of({4})})).called, mask_of({4}));
   EXPECT_EQ(service.get("a").holder_count, 0U);
-  ada.confirm(place);
-  EXPECT_EQ(kept(ada, {.places = mask_of({4})}), "");
+  ada.confirm(waiter);
+  EXPECT_EQ(kept(ada, {.waiters = mask_of({4})}), "");
 }
 
 TEST_F(KeepAlives, AskWaitersToPauseForLongerWhenTheyAreMany) {
@@ -272,11 +272,11 @@ TEST_F(KeepAlives, TheLargestFitsADatagramAndALargerOneIsRefused) {
   EXPECT_EQ(cost_of(wire::encode<Request>(KeepAlive{.leases = mask_of({0, 1, 200})})), 1U);
 
   EXPECT_EQ(reason(send(ada, {.leases = full + 'x'})), Reason::kInvalid);
-  EXPECT_EQ(reason(send(ada, {.places = full + 'x'})), Reason::kInvalid);
+  EXPECT_EQ(reason(send(ada, {.waiters = full + 'x'})), Reason::kInvalid);
   EXPECT_EQ(reason(send(ada, {.joins = std::vector<KeepAlive::Join>(kMaxJoins + 1)})),
             Reason::kInvalid);
   EXPECT_EQ(reason(service.send(KeepAlive{ada.id}, ada.caller)), Reason::kInvalid);
-  EXPECT_EQ(kept(ada, {.leases = full, .places = full}), "");
+  EXPECT_EQ(kept(ada, {.leases = full, .waiters = full}), "");
 }
 
 TEST(KeepAlivesBeforeFinalize, ChangeNothing) {

@@ -30,7 +30,7 @@ TEST_F(LargeState, IsRestoredWholeAndInOrder) {
   constexpr int kNames = 144'000;
   hold_all(ada, 0, kNames, {1h, 2, "value"});
   hold_all(bob, 0, 8000, {1s, 2, Bytes(40, 'v')});
-  const Handle place = cat.queue(name_of(5), {1s, 2});
+  const Handle waiter = cat.queue(name_of(5), {1s, 2});
   const std::uint64_t before = service.machine.fingerprint();
 
   ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine), 1 << 20));
@@ -40,7 +40,7 @@ TEST_F(LargeState, IsRestoredWholeAndInOrder) {
   EXPECT_EQ(service.get(name_of(5)).waiter_count, 1);
   service.pass(1s + 2 * kTick);
   EXPECT_EQ(leases(), kNames);
-  EXPECT_TRUE(is<Granted>(cat.write(Confirm{place})));
+  EXPECT_TRUE(is<Granted>(cat.write(Confirm{waiter})));
   hold_all(bob, kNames, kNames + 16'000, {1h});
 
   std::set<Bytes> names;
@@ -162,16 +162,16 @@ TEST_F(LargeState, LeasesThatExpireTogetherAreRecordedAtOverAThirdOfAMillionASec
   EXPECT_EQ(leases(), before - kDoomed);
 }
 
-// The line has an alarm of its own, so it does not wait for the sweep.
+// The wait queue has an alarm of its own, so it does not wait for the sweep.
 TEST_F(LargeState, AWaiterGetsALeaseThatExpiresJustBehindManyOthersAtOnce) {
   constexpr int kDoomed = 128'000;
   hold_all(ada, 0, kDoomed, {1s});
   bob.hold("own", {1001ms});
-  const Handle place = cat.queue("own", {1s});
+  const Handle waiter = cat.queue("own", {1s});
   service.pass(1s - 1ms);
   service.pass(kTick);
   ASSERT_GT(leases(), kDoomed / 2);
-  EXPECT_TRUE(is<Granted>(cat.write(Confirm{place})));
+  EXPECT_TRUE(is<Granted>(cat.write(Confirm{waiter})));
 }
 
 TEST_F(LargeState, AnExpiryDoesNotWaitBehindManyThatExpiredTogetherEvenOnARestoredMachine) {

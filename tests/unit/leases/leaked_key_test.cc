@@ -24,10 +24,10 @@ TEST_F(LeakedKey, ItsWaitersIdentitiesAndResultsEndThoughItKeepsCalling) {
   for (const bool removed : {false, true}) {
     const Handle lease = root.hold("printer", {1h});
     User thief(service, removed ? administer(Administer::Rotate{}).credential : add({}));
-    const Handle place = thief.queue("printer", {1s}, 24h);
+    const Handle waiter = thief.queue("printer", {1s}, 24h);
     removed ? administer(Administer::Remove{}) : administer(Administer::Rotate{0s});
     for (std::uint64_t second = 0; second < 35; ++second, service.pass(1s)) {
-      thief.send({thief.id, {second + 2}, {}, Confirm{place}});
+      thief.send({thief.id, {second + 2}, {}, Confirm{waiter}});
     }
     EXPECT_EQ(service.machine.census().waiters, 0);
     EXPECT_EQ(service.machine.census().clients, 1);
@@ -39,14 +39,14 @@ TEST_F(LeakedKey, ItsWaitersIdentitiesAndResultsEndThoughItKeepsCalling) {
 TEST_F(LeakedKey, AnHonestClientThatMovesToTheNewKeyKeepsItsIdentityAndItsPlace) {
   const Handle lease = root.hold("printer", {1h});
   User ada(service, add({}));
-  const Handle place = ada.queue("printer");
+  const Handle waiter = ada.queue("printer");
   const auto new_key = administer(Administer::Rotate{0s}).credential;
   service.pass(kRetiredKeyIdle - 1s);
   ada.caller.credential = new_key;
-  EXPECT_TRUE(is<Queued>(ada.write(Confirm{place})));
+  EXPECT_TRUE(is<Queued>(ada.write(Confirm{waiter})));
   service.pass(2 * kRetiredKeyIdle);
   root.release(lease);
-  ada.confirm(place);
+  ada.confirm(waiter);
 }
 
 TEST_F(LeakedKey, NoOperationGetsATtlAboveThePrincipals) {
@@ -70,11 +70,11 @@ TEST_F(LeakedKey, LoweringTheLongestTtlCostsNoHolderItsLease) {
 TEST_F(LeakedKey, AWaitAboveThePrincipalsIsCutShort) {
   root.hold("printer", {1h});
   User ada(service, add({.wait = 1s}));
-  const Handle place = ada.queue("printer", {1s}, 24h);
+  const Handle waiter = ada.queue("printer", {1s}, 24h);
   service.pass(999ms);
-  EXPECT_TRUE(is<Queued>(ada.write(Confirm{place})));
+  EXPECT_TRUE(is<Queued>(ada.write(Confirm{waiter})));
   service.pass(1ms);
-  EXPECT_EQ(reason(ada.write(Confirm{place})), Reason::kGone);
+  EXPECT_EQ(reason(ada.write(Confirm{waiter})), Reason::kGone);
 }
 
 TEST_F(LeakedKey, FillingItsQuotaOfResultsSlowsOnlyItsOwnPrincipal) {

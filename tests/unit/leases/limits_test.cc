@@ -145,12 +145,12 @@ TEST(FullTables, RefuseClearlyAndRecover) {
               HasSubstr("limit of 3 clients"));
 
   ada.hold("a");
-  const Handle place = bob.queue("a");
+  const Handle waiter = bob.queue("a");
   EXPECT_THAT(message(cat.write(Acquire{"a", {}, {1s}, 1s})), HasSubstr("limit of 1 waiters"));
   const AcquireAll pair{{{"b"}, {"c"}}, {1s}};
   EXPECT_THAT(message(ada.write(pair)), HasSubstr("limit of 3 leases"));
 
-  ada.release(place);
+  ada.release(waiter);
   EXPECT_TRUE(is<GrantedAll>(ada.write(pair)));
   EXPECT_EQ(reason(ada.try_acquire("d")), Reason::kFull);
 }

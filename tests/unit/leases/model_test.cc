@@ -49,12 +49,12 @@ class Model {
     });
   }
 
-  // The answer to a keep-alive that names only this handle, as a lease and as a place, in seat 0.
+  // The answer to a keep-alive that names only this handle, as a lease and as a waiter, in seat 0.
   KeptAlive keep_alive(Handle handle) {
     const bool renewed = std::holds_alternative<Renewed>(apply(Renew{handle}));
     if (Stake* own = find(handle, kWaiting)) own->active_until = active_until();
     call_waiters();
-    const bool called = find(handle, kCalled) != nullptr || turn_that_passed(handle) != nullptr;
+    const bool called = find(handle, kCalled) != nullptr || offer_that_passed(handle) != nullptr;
     const bool kept = renewed || called || find(handle, kWaiting) != nullptr;
     return {kept ? "\x01" : "", called ? "\x01" : "", kept ? handle.token.value : 0, 200ms};
   }
@@ -76,7 +76,7 @@ class Model {
 
   // Each sign of life counts until the first whole second that is at least two away.
   Millis active_until() const { return std::chrono::ceil<std::chrono::seconds>(now_ + 2s); }
-  bool in_line(const Stake& stake) const {
+  bool in_queue(const Stake& stake) const {
     return stake.kind == kWaiting && stake.active_until > now_;
   }
 
@@ -85,7 +85,7 @@ class Model {
     int inside = 0;
     for (const Stake& other : stakes_) {
       if (other.name != name) continue;
-      if (in_line(other) && other.handle.token < me) return false;
+      if (in_queue(other) && other.handle.token < me) return false;
       if (other.kind == kWaiting) continue;
       ++inside;
       limit = std::min<int>(limit, other.terms.limit);
@@ -93,20 +93,20 @@ class Model {
     return inside < limit;
   }
 
-  // A skipped place counts, unless nothing else keeps its client from the name.
+  // A skipped waiter counts, unless nothing else keeps its client from the name.
   bool asks_twice(const Bytes& name, int limit) const {
     const auto own = [&](const Stake& stake) {
       return stake.name == name && stake.client == asker_ && stake.kind != kTicket;
     };
     const auto skipped = [&](const Stake& stake) {
-      return stake.kind == kWaiting && !in_line(stake);
+      return stake.kind == kWaiting && !in_queue(stake);
     };
     const auto current = [&](const Stake& stake) { return own(stake) && !skipped(stake); };
     return may_enter(name, limit) ? std::ranges::any_of(stakes_, current)
                                   : std::ranges::any_of(stakes_, own);
   }
 
-  // Only a grant ends a skipped place.
+  // Only a grant ends a skipped waiter.
   Token grant(const Bytes& name, Secret secret, const Terms& terms) {
     std::erase_if(stakes_, [&](const Stake& stake) {
       return stake.name == name && stake.client == asker_ && stake.kind == kWaiting;
@@ -114,8 +114,8 @@ class Model {
     return add(name, secret, terms, kHeld, terms.ttl);
   }
 
-  // The latest turn, if it is a later waiter's and only turns keep the name from this place.
-  Stake* turn_that_passed(Handle handle) {
+  // The latest offer, if it is a later waiter's and only offers keep the name from this one.
+  Stake* offer_that_passed(Handle handle) {
     const Stake* own = find(handle, kWaiting);
     if (own == nullptr || may_enter(own->name, own->terms.limit, handle.token)) return nullptr;
     Stake* last = nullptr;
@@ -123,7 +123,7 @@ class Model {
     int limit = own->terms.limit;
     for (Stake& other : stakes_) {
       if (other.name != own->name) continue;
-      if (in_line(other) && other.handle.token < handle.token) return nullptr;
+      if (in_queue(other) && other.handle.token < handle.token) return nullptr;
       if (other.kind == kCalled && (!last || other.active_until >= last->active_until))
         last = &other;
       if (other.kind < kHeld) continue;
@@ -135,7 +135,7 @@ class Model {
 
   void call_waiters() {
     for (Stake& stake : stakes_) {
-      if (!in_line(stake)) continue;
+      if (!in_queue(stake)) continue;
       if (!may_enter(stake.name, stake.terms.limit, stake.handle.token)) continue;
       stake.kind = kCalled;
       stake.active_until = now_ + Limits{}.confirm_within;
@@ -158,11 +158,11 @@ class Model {
     const auto stake = std::ranges::find(stakes_, handle, &Stake::handle);
     return stake != stakes_.end() && stake->kind == kind ? &*stake : nullptr;
   }
-  Queued queued(const Bytes& name, Token place) const {
+  Queued queued(const Bytes& name, Token waiter) const {
     const auto ahead = std::ranges::count_if(stakes_, [&](const Stake& other) {
-      return other.name == name && in_line(other) && other.handle.token < place;
+      return other.name == name && in_queue(other) && other.handle.token < waiter;
     });
-    return {place, static_cast<std::uint16_t>(ahead)};
+    return {waiter, static_cast<std::uint16_t>(ahead)};
   }
   static Failed refuse(const Stake* stake) { return {stake ? Reason::kRevoked : Reason::kGone}; }
 
@@ -189,18 +189,18 @@ class Model {
     return granted;
   }
   Result apply(const Confirm& request) {
-    if (Stake* own = find(request.place, kWaiting)) own->active_until = active_until();
-    while (Stake* later = turn_that_passed(request.place)) {
+    if (Stake* own = find(request.waiter, kWaiting)) own->active_until = active_until();
+    while (Stake* later = offer_that_passed(request.waiter)) {
       later->kind = kWaiting;
       later->active_until = active_until();
     }
     call_waiters();
-    if (const Stake* own = find(request.place, kWaiting))
+    if (const Stake* own = find(request.waiter, kWaiting))
       return queued(own->name, own->handle.token);
-    Stake* place = find(request.place, kCalled);
-    if (!place) return refuse(place);
-    const Terms terms = place->terms;
-    return Granted{replace(place, request.place.secret, terms, kHeld), terms.ttl};
+    Stake* waiter = find(request.waiter, kCalled);
+    if (!waiter) return refuse(waiter);
+    const Terms terms = waiter->terms;
+    return Granted{replace(waiter, request.waiter.secret, terms, kHeld), terms.ttl};
   }
   Result apply(const Renew& request) {
     Stake* lease = find(request.lease, kHeld);
@@ -234,9 +234,9 @@ class Model {
     }
     return revoked;
   }
-  Result apply(const ClearLine& request) {
+  Result apply(const ClearWaitQueue& request) {
     const auto waits = [&](const Stake& it) { return it.name == request.name && it.kind < kHeld; };
-    return LineCleared{static_cast<std::uint32_t>(std::erase_if(stakes_, waits))};
+    return WaitQueueCleared{static_cast<std::uint32_t>(std::erase_if(stakes_, waits))};
   }
   Result apply(Resolve) { return NotExecuted{}; }
   static Result apply(const Administer&) { throw std::logic_error("the model has no principals"); }
@@ -296,7 +296,7 @@ TEST(Model, AgreesWithTheMachineOnRandomHistories) {
       const Token token = random.token_near(revision);
       ASSERT_EQ(wire::encode(service.get(name)), wire::encode(model.get(name, kShared)));
       ASSERT_EQ(service.validate(name, token), model.holds(name, token));
-      for (const Token place : service.take_called()) ever_called.insert(place);
+      for (const Token waiter : service.take_called()) ever_called.insert(waiter);
       ASSERT_EQ(ever_called.size(), model.ever_called.size()) << "step " << step;
     }
     EXPECT_EQ(ever_called, model.ever_called);

@@ -1,7 +1,7 @@
 // Leases whose deadlines pass while the batches say that holders may be unheard.
 #include <functional>
 
-#include "leases/versions.h"
+#include "leases/operations/versions.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -26,8 +26,8 @@ class Overdue : public Gangs {
   static auto tries(User& user, const Bytes& name, const Terms& terms = {1min}) {
     return [=, &user] { return is<Granted>(user.try_acquire(name, terms)); };
   }
-  static auto confirms(User& user, Handle place) {
-    return [=, &user] { return is<Granted>(user.write(Confirm{place})); };
+  static auto confirms(User& user, Handle waiter) {
+    return [=, &user] { return is<Granted>(user.write(Confirm{waiter})); };
   }
   static auto polls(Job& job) {
     return [&] { return job.confirm() > kWaiting; };
@@ -60,14 +60,14 @@ TEST_F(Overdue, EndsAMinuteAfterItsDeadline) {
 TEST_F(Overdue, EndsAfterTwoSecondsWithoutDoubtAndItsWaiterIsCalledUnasked) {
   const Handle lease = ada.hold("printer", {3s});
   doubt_for(10s);
-  const Handle place = bob.queue("printer");
+  const Handle waiter = bob.queue("printer");
   service.pass(1s);
   reload();
   service.pass(1s - kTick);
   EXPECT_TRUE(service.validate("printer", lease.token));
-  EXPECT_TRUE(is<Queued>(bob.write(Confirm{place})));
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{waiter})));
   service.pass(kTick);
-  EXPECT_THAT(service.take_called(), ElementsAre(place.token));
+  EXPECT_THAT(service.take_called(), ElementsAre(waiter.token));
   EXPECT_EQ(census().doubt, 0s);
 }
 
@@ -141,8 +141,8 @@ TEST_F(Overdue, APreemptorsVictimEndsAtItsDeadlineAndNoSooner) {
   ada.hold("printer", {3s});
   const Secret secret = bob.new_secret();
   const Preempt preempt{{"printer", secret, {1min}, 1min}};
-  const Handle place{as<Queued>(bob.write(preempt)).place, secret};
-  EXPECT_EQ(doubt_for(1min, confirms(bob, place), kTick), 3s);
+  const Handle waiter{as<Queued>(bob.write(preempt)).waiter, secret};
+  EXPECT_EQ(doubt_for(1min, confirms(bob, waiter), kTick), 3s);
 }
 
 TEST_F(Overdue, AllHoldersOfASharedNameYieldSideBySide) {
@@ -194,7 +194,7 @@ TEST_F(Overdue, ASilentGangKeepsItsPlacesButNoFreeNameFromARival) {
   EXPECT_EQ(doubt_for(1min, tries(bob, "b")), kGangSilence);
 }
 
-TEST_F(Overdue, AWaitersPlaceOutlastsTheDoubtButNotItsWait) {
+TEST_F(Overdue, AWaiterOutlastsTheDoubtButNotItsWait) {
   ada.hold("printer", {1h});
   const Handle patient = bob.queue("printer", {1s}, 1h);
   const Handle hasty = cat.queue("printer", {1s}, 10s);
@@ -203,7 +203,7 @@ TEST_F(Overdue, AWaitersPlaceOutlastsTheDoubtButNotItsWait) {
   EXPECT_EQ(reason(cat.write(Confirm{hasty})), Reason::kGone);
 }
 
-TEST_F(Overdue, InDoubtATurnLastsUntilItsWaiterCountsAsSilent) {
+TEST_F(Overdue, InDoubtAnOfferLastsUntilItsWaiterCountsAsSilent) {
   const Handle lease = ada.hold("printer", {1h});
   doubt_for(10s);
   const Handle first = bob.queue("printer");
@@ -229,7 +229,7 @@ TEST_F(Overdue, ALateConfirmWinsUnlessALaterWaiterHasConfirmed) {
   EXPECT_TRUE(is<Granted>(cat.write(Confirm{second})));
 }
 
-TEST_F(Overdue, ALateConfirmTakesBackEveryLaterSharersTurnButNoLease) {
+TEST_F(Overdue, ALateConfirmTakesBackEveryLaterSharersOfferButNoLease) {
   for (const bool one_has_confirmed : {false, true}) {
     const Bytes name = one_has_confirmed ? "printer" : "scanner";
     User dan = user_with({.permits = {{Right::kHold}}});

@@ -33,12 +33,12 @@ TEST_F(Preemptors, WhoseKeyIsRevokedAreSkippedWithinThreeSeconds) {
   const Administer add{"leaked", Administer::Add{{{{Right::kAdmin, ""}}}, fresh_serial(1, 1)}};
   User leaked(service, as<Principal>(ada.write(add)).credential);
   const Handle victim = bob.hold("printer");
-  const Handle place = cat.queue("printer");
+  const Handle entry = cat.queue("printer");
   ASSERT_TRUE(is<Queued>(leaked.write(Preempt{{"printer", leaked.new_secret(), {1min}, 1min}})));
   ASSERT_TRUE(is<Principal>(ada.write(Administer{"leaked", Administer::Remove{}})));
   const Duration revoked_at = service.clock;
   bob.release(victim);
-  while (is<Queued>(cat.write(Confirm{place}))) service.pass(100ms);
+  while (is<Queued>(cat.write(Confirm{entry}))) service.pass(100ms);
   ASSERT_EQ(service.get("printer").holder_count, 1);
   EXPECT_TRUE(service.clock <= revoked_at + 3s);
 }
@@ -47,9 +47,9 @@ TEST_F(Preemptors, WaitForTheirOwnVictimsAndForNoOthers) {
   const Terms terms{5s, 9};
   const Handle first = ada.hold("pool", terms);
   const Handle second = User(service).hold("pool", terms);
-  const Handle one{as<Queued>(bob.write(Preempt{{"pool", {1}, terms, 1min}, second.token})).place,
+  const Handle one{as<Queued>(bob.write(Preempt{{"pool", {1}, terms, 1min}, second.token})).waiter,
                    {1}};
-  const Handle all{as<Queued>(cat.write(Preempt{{"pool", {2}, terms, 1min}})).place, {2}};
+  const Handle all{as<Queued>(cat.write(Preempt{{"pool", {2}, terms, 1min}})).waiter, {2}};
   EXPECT_TRUE(is<Busy>(User(service).try_acquire("pool", terms)));
   reload();
   EXPECT_TRUE(is<Queued>(bob.write(Confirm{one})));
@@ -82,11 +82,11 @@ TEST_F(Preemptors, ThatJoinAgainPassTheWaitersAndRevokeNobody) {
 
 TEST_F(Preemptors, EndTheirClientsPlainWaitUnlessTheyAreRefused) {
   const Handle victim = ada.hold("a");
-  const Handle place = bob.queue("a");
-  EXPECT_TRUE(is<Busy>(bob.write(Preempt{{"a", {1}, {1s}, 1min}, place.token})));
-  EXPECT_TRUE(is<Queued>(bob.write(Confirm{place})));
+  const Handle entry = bob.queue("a");
+  EXPECT_TRUE(is<Busy>(bob.write(Preempt{{"a", {1}, {1s}, 1min}, entry.token})));
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{entry})));
   EXPECT_TRUE(is<Queued>(bob.write(Preempt{{"a", {1}, {1s}, 1min}, victim.token})));
-  EXPECT_EQ(reason(bob.write(Confirm{place})), Reason::kGone);
+  EXPECT_EQ(reason(bob.write(Confirm{entry})), Reason::kGone);
   EXPECT_TRUE(is<Busy>(bob.write(Preempt{{"a", {2}, {1s}, 1min}, victim.token})));
   reload();
   EXPECT_EQ(service.get("a").waiter_count, 1);
@@ -107,18 +107,18 @@ TEST_F(Preemptors, WhoLoseTheRightAreSkippedThoughTheyKeepCalling) {
   const Bytes name = as<Principals>(service.send(ListPrincipals{"o"})).principals.at(0).name;
   const Handle victim = bob.hold("a", {1min});
   const Handle waiter = cat.queue("a");
-  const Handle place{as<Queued>(admin.write(Preempt{{"a", {1}, {1min}, 1min}})).place, {1}};
+  const Handle entry{as<Queued>(admin.write(Preempt{{"a", {1}, {1min}, 1min}})).waiter, {1}};
   ASSERT_TRUE(
       is<Principal>(ada.write(Administer{name, Administer::Amend{{{{Right::kHold, ""}}}}})));
   for (std::uint32_t beat = 1; beat <= 6; ++beat, service.pass(500ms)) {
     const KeepAlive keep{
-        .client = admin.id, .beat = {beat}, .joins = {{0, place}}, .places = "\x01"};
+        .client = admin.id, .beat = {beat}, .joins = {{0, entry}}, .waiters = "\x01"};
     ASSERT_TRUE(is<KeptAlive>(service.send(keep, admin.caller)));
-    admin.write(Confirm{place});
+    admin.write(Confirm{entry});
   }
   bob.release(victim);
   EXPECT_TRUE(is<Granted>(cat.write(Confirm{waiter})));
-  EXPECT_EQ(reason(admin.write(Confirm{place})), Reason::kDenied);
+  EXPECT_EQ(reason(admin.write(Confirm{entry})), Reason::kDenied);
 }
 
 TEST_F(Preemptors, WhoHaveShownANewerKeyKeepTheirReservations) {
@@ -126,14 +126,14 @@ TEST_F(Preemptors, WhoHaveShownANewerKeyKeepTheirReservations) {
   User admin(service, as<Principal>(ada.write(add)).credential);
   const auto reserve = [&](const Bytes& name) {
     bob.hold(name, {5s});
-    return Handle{as<Queued>(admin.write(Preempt{{name, {1}, {1min}, 1min}})).place, {1}};
+    return Handle{as<Queued>(admin.write(Preempt{{name, {1}, {1min}, 1min}})).waiter, {1}};
   };
   const Handle confirmed = reserve("a");
   const Handle kept = reserve("b");
   const Administer rotate{"admin", Administer::Rotate{1s, false, fresh_serial(2, 1)}};
   admin.caller.credential = as<Principal>(ada.write(rotate)).credential;
   ASSERT_TRUE(is<Queued>(admin.write(Confirm{confirmed})));
-  const KeepAlive keep{.client = admin.id, .beat = {1}, .joins = {{0, kept}}, .places = "\x01"};
+  const KeepAlive keep{.client = admin.id, .beat = {1}, .joins = {{0, kept}}, .waiters = "\x01"};
   ASSERT_TRUE(is<KeptAlive>(service.send(keep, admin.caller)));
   service.pass(20s);
   EXPECT_TRUE(is<Busy>(cat.try_acquire("a")));
@@ -144,11 +144,11 @@ TEST_F(Finalizing, KeepsAPreemptorAheadOfTheWaiters) {
   const Handle victim = ada.hold("a");
   const Handle waiter = cat.queue("a");
   EXPECT_TRUE(is<Busy>(bob.write(Preempt{{"a", {1}, {1s}, 1min}, kNoNewVictim})));
-  const Handle place{as<Queued>(bob.write(Preempt{{"a", {1}, {1s}, 1min}})).place, {1}};
+  const Handle entry{as<Queued>(bob.write(Preempt{{"a", {1}, {1s}, 1min}})).waiter, {1}};
   finalize();
   ada.release(victim);
   EXPECT_TRUE(is<Queued>(cat.write(Confirm{waiter})));
-  EXPECT_TRUE(is<Granted>(bob.write(Confirm{place})));
+  EXPECT_TRUE(is<Granted>(bob.write(Confirm{entry})));
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 #include "leases/logged_limits.h"
-#include "leases/principal_version.h"
+#include "leases/operations/principal_version.h"
 #include "support/known_issue.h"
 #include "unit/leases/harness.h"
 

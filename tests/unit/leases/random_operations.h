@@ -34,7 +34,7 @@ class RandomOperations {
     if (kind < 82) return Release{handle};
     if (kind < 88) return Transfer{handle, kSecret};
     if (kind < 98) return Redeem{handle, kSecret, time(), value()};
-    if (below(4) == 0) return ClearLine{name()};
+    if (below(4) == 0) return ClearWaitQueue{name()};
     return Revoke{name(), below(2) == 0 ? std::optional(handle.token) : std::nullopt};
   }
 

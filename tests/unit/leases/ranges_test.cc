@@ -1,7 +1,7 @@
 // Ranges of names and of changes, as a follower reads them for streams.
 #include <fmt/core.h>
 
-#include "leases/streams.h"
+#include "leases/streams/streams.h"
 #include "leases/tables/history.h"
 #include "unit/leases/harness.h"
 

@@ -78,7 +78,7 @@ TEST_F(RecordedActions, OfTheClusterKeyOutlastAnyNumberOfAPrincipals) {
   for (const Bytes later : {"second", "third"}) {
     for (std::size_t i = 0; i < kMaxActions; ++i) {
       team.queue("team/a");
-      ASSERT_EQ(as<LineCleared>(team.write(ClearLine{"team/a"})).removed, 1);
+      ASSERT_EQ(as<WaitQueueCleared>(team.write(ClearWaitQueue{"team/a"})).removed, 1);
     }
     add(later, {});
     reload();

@@ -1,11 +1,11 @@
 // Permanent records: their rules, their limits, and what a snapshot or a loss makes of them.
 #include <random>
 
-#include "leases/cost.h"
+#include "leases/admission/cost.h"
+#include "leases/operations/relay.h"
+#include "leases/operations/versions.h"
 #include "leases/records/record_store.h"
-#include "leases/relay.h"
-#include "leases/tail.h"
-#include "leases/versions.h"
+#include "leases/tails/tail.h"
 #include "unit/leases/record_story.h"
 
 namespace tidelock::leases {
@@ -397,17 +397,17 @@ TEST_F(RecordStory, ALossKeepsTheRecordsAboveEveryEarlierRevision) {
   EXPECT_EQ(changes_after(renewed).size(), 1);
 }
 
-// A follower has run only the saved slots. The quota is so small that the history forgets changes
-// that are not saved, and the tail also compacts, removes and adds the spaces.
-TEST(RecordsOfALeader, AreAtALossAsOnAFollowerThatHasOnlyTheSavedSlots) {
+// A follower has run only the committed slots. The quota is so small that the history forgets
+// changes that are not committed, and the tail also compacts, removes and adds the spaces.
+TEST(RecordsOfALeader, AreAtALossAsOnAFollowerThatHasOnlyTheCommittedSlots) {
   constexpr std::uint64_t kSlots = 150;
-  const auto successor = [](std::uint64_t seed, std::uint64_t slots, std::uint64_t saved) {
+  const auto successor = [](std::uint64_t seed, std::uint64_t slots, std::uint64_t committed) {
     Service service;
     User ada(service);
     std::mt19937_64 random(seed);
     Token newest;
     for (std::uint64_t slot = 1; slot <= slots; ++slot) {
-      service.machine.begin_slot(slot, std::min(saved, slot - std::min(slot, random() % 20)));
+      service.machine.begin_slot(slot, std::min(committed, slot - std::min(slot, random() % 20)));
       const Bytes space = random() % 2 == 0 ? "a" : "b";
       const Bytes key = fmt::format("k{}", random() % 6);
       const SpaceQuota quota{(1 << 20) + slot, 1'000'000'000};
@@ -431,7 +431,7 @@ TEST(RecordsOfALeader, AreAtALossAsOnAFollowerThatHasOnlyTheSavedSlots) {
     EXPECT_TRUE(restore_into(
         next.machine,
         service.machine.successor_snapshot({.counts_from = 1'000'000}, LeaseMachine::Keys::kInForce,
-                                           {}, {}, nullptr, saved)));
+                                           {}, {}, nullptr, committed)));
     Bytes all = wire::encode(next.send(RecordRead{"", RecordRead::Describe{}}));
     all += wire::encode(next.machine.records().as_commits());
     for (const char* space :
@@ -441,12 +441,13 @@ TEST(RecordsOfALeader, AreAtALossAsOnAFollowerThatHasOnlyTheSavedSlots) {
     return all;
   };
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
-    const std::uint64_t saved = kSlots - 2 * seed - 1;
-    EXPECT_TRUE(successor(seed, kSlots, saved) == successor(seed, saved, saved)) << seed;
+    const std::uint64_t committed = kSlots - 2 * seed - 1;
+    EXPECT_TRUE(successor(seed, kSlots, committed) == successor(seed, committed, committed))
+        << seed;
   }
 }
 
-TEST_F(RecordStory, ALeadersTailHasTheSavedPartsOfACommitThatItHasRun) {
+TEST_F(RecordStory, ALeadersTailHasTheCommittedPartsOfACommitThatItHasRun) {
   const std::vector steps = steps_of("s", {.changes = {RecordPut{"k", Bytes(2000, 'v')}}}, {7});
   write(steps[0]);
   write(steps[1]);
@@ -485,7 +486,7 @@ TEST_F(RecordStory, TheCommitsInTheTailsAreJoinedAndGivenOnceEach) {
   EXPECT_FALSE(commits[1].commit);
 
   const Tail empty = TailReader(service.machine.config()).tail();
-  EXPECT_EQ(without_records, wire::encode(empty.saved).size() + 5) << "as in release 0.4.0";
+  EXPECT_EQ(without_records, wire::encode(empty.committed).size() + 5) << "as in release 0.4.0";
 }
 
 TEST(RecordsAtVersion3, AreMalformedAsForTheLastRelease) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "leases/events.h"
 #include "leases/logged_limits.h"
+#include "leases/operations/events.h"
 #include "unit/leases/harness.h"
 
 namespace tidelock::leases {

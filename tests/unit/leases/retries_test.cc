@@ -1,4 +1,4 @@
-#include "leases/encode_result.h"
+#include "leases/operations/encode_result.h"
 #include "leases/write_window.h"
 #include "unit/leases/harness.h"
 

@@ -15,7 +15,7 @@ class Preemption : public ReloadedStory {
     return {{name, {99}, terms, 1min}, victim};
   }
   static Handle reserve(User& user, const Preempt& request) {
-    return {as<Queued>(user.write(request)).place, request.acquire.secret};
+    return {as<Queued>(user.write(request)).waiter, request.acquire.secret};
   }
 };
 
@@ -47,7 +47,7 @@ TEST_F(Cordons, ACordonRefusesGrantsUntilItIsLifted) {
   EXPECT_EQ(take_cordon(busy), "disk");
   EXPECT_EQ(busy.holder_count, 0);
   EXPECT_EQ(as<Revoked>(bob.write(Revoke{"a"})).holders, 0);
-  EXPECT_EQ(as<LineCleared>(bob.write(ClearLine{"a"})).removed, 0);
+  EXPECT_EQ(as<WaitQueueCleared>(bob.write(ClearWaitQueue{"a"})).removed, 0);
   EXPECT_TRUE(is<Busy>(bob.write(AcquireAll{{{"b"}, {"a"}}, {1s}})));
   EXPECT_EQ(as<Page>(service.send(List{})).leases.size(), 1);
   EXPECT_TRUE(as<CordonState>(ada.write(Uncordon{"a"})).changed);
@@ -72,13 +72,13 @@ TEST_F(Cordons, HoldersGoOnAndWaitersKeepTheirOrder) {
   EXPECT_TRUE(is<Queued>(cat.write(Confirm{second})));
 }
 
-TEST_F(Cordons, ItTakesBackATurnThatHasBegun) {
+TEST_F(Cordons, ItTakesBackAnOfferThatHasBegun) {
   const Handle lease = ada.hold("a");
-  const Handle place = bob.queue("a");
+  const Handle entry = bob.queue("a");
   ada.release(lease);
   ada.write(Cordon{"a"});
   reload();
-  EXPECT_TRUE(is<Queued>(bob.write(Confirm{place})));
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{entry})));
 }
 
 TEST_F(Cordons, PagesOfHoldersMissNobodyAndFitADatagram) {
@@ -137,7 +137,7 @@ TEST_F(Conditions, AWriteRunsOnlyWhileTheTokenHoldsTheName) {
   EXPECT_FALSE(service.get("a").holders.at(0).revoked);
 }
 
-TEST_F(Conditions, AWaiterWhoseConditionHasFailedPassesItsTurnOn) {
+TEST_F(Conditions, AWaiterWhoseConditionHasFailedPassesItsOfferOn) {
   const Handle term = bob.hold("leader");
   const Handle lease = ada.hold("a");
   const Handle first = bob.queue("a");
@@ -167,15 +167,15 @@ TEST_F(Conditions, TheyNeedTheRightToReadAndAValidName) {
 TEST_F(Preemption, TheHolderIsToldAndThePreemptorPassesEveryWaiter) {
   const Handle lease = ada.hold("a");
   const Handle waiter = cat.queue("a");
-  const Handle place = reserve(bob, of("a"));
+  const Handle entry = reserve(bob, of("a"));
   EXPECT_THAT(service.outputs.prompted, ElementsAre(std::pair(ada.caller.connection, lease.token)));
   EXPECT_EQ(reason(ada.write(Renew{lease})), Reason::kRevoked);
   reload();
-  EXPECT_EQ(as<Queued>(bob.write(Confirm{place})).ahead, 0);
+  EXPECT_EQ(as<Queued>(bob.write(Confirm{entry})).ahead, 0);
   EXPECT_EQ(as<Queued>(cat.write(Confirm{waiter})).ahead, 1);
   ada.release(lease);
-  EXPECT_THAT(service.take_called(), ElementsAre(place.token));
-  EXPECT_TRUE(is<Renewed>(bob.write(Renew{bob.confirm(place)})));
+  EXPECT_THAT(service.take_called(), ElementsAre(entry.token));
+  EXPECT_TRUE(is<Renewed>(bob.write(Renew{bob.confirm(entry)})));
 }
 
 TEST_F(Preemption, AReservationOutlastsASilenceOfItsTtlAndNoMore) {
@@ -188,33 +188,33 @@ TEST_F(Preemption, AReservationOutlastsASilenceOfItsTtlAndNoMore) {
   EXPECT_TRUE(is<Granted>(cat.try_acquire("a")));
 }
 
-TEST_F(Preemption, ItTakesTheTurnOfAWaiterThatWasCalled) {
+TEST_F(Preemption, ItTakesTheOfferOfAWaiterThatWasCalled) {
   const Handle lease = ada.hold("a");
   const Handle waiter = cat.queue("a");
   ada.release(lease);
-  const Handle place = reserve(bob, of("a"));
+  const Handle entry = reserve(bob, of("a"));
   EXPECT_TRUE(is<Queued>(cat.write(Confirm{waiter})));
-  bob.release(bob.confirm(place));
+  bob.release(bob.confirm(entry));
   EXPECT_TRUE(is<Granted>(cat.write(Confirm{waiter})));
 }
 
 TEST_F(Preemption, OneVictimOfASemaphoreLeavesTheOthersAlone) {
   const Handle victim = ada.hold("s", {1s, 2});
   const Handle other = cat.hold("s", {5s, 2});
-  const Handle place = reserve(bob, of("s", {5s, 2}, victim.token));
+  const Handle entry = reserve(bob, of("s", {5s, 2}, victim.token));
   service.pass(999ms);
-  EXPECT_TRUE(is<Queued>(bob.write(Confirm{place})));
+  EXPECT_TRUE(is<Queued>(bob.write(Confirm{entry})));
   service.pass(1ms);
-  EXPECT_TRUE(is<Granted>(bob.write(Confirm{place})));
+  EXPECT_TRUE(is<Granted>(bob.write(Confirm{entry})));
   EXPECT_TRUE(is<Renewed>(cat.write(Renew{other})));
 }
 
 TEST_F(Preemption, AFreeNameIsGrantedAndAClientMayPreemptItsOwnLease) {
   const Handle lease{as<Granted>(ada.write(of("a"))).token, {99}};
-  const Handle place = reserve(ada, of("a"));
+  const Handle entry = reserve(ada, of("a"));
   EXPECT_TRUE(is<Busy>(ada.write(of("a"))));
   ada.release(lease);
-  EXPECT_TRUE(is<Granted>(ada.write(Confirm{place})));
+  EXPECT_TRUE(is<Granted>(ada.write(Confirm{entry})));
 }
 
 TEST_F(Preemption, ARefusalRevokesNobody) {

@@ -1,4 +1,4 @@
-#include "leases/secrets.h"
+#include "leases/admission/secrets.h"
 
 #include "unit/leases/harness.h"
 

@@ -1,7 +1,7 @@
 // A machine that answers by the short path must be like one that has only the general path.
 #include <array>
 
-#include "leases/validation.h"
+#include "leases/admission/validation.h"
 #include "unit/leases/random_operations.h"
 
 namespace tidelock::leases {

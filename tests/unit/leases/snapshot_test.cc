@@ -173,7 +173,7 @@ TEST_F(Snapshot, ComesInSmallPiecesEvenIfEveryLeaseChangesWhileTheDiskIsBusy) {
   EXPECT_EQ(copy.fingerprint(), at_the_start);
 }
 
-TEST_F(Snapshot, KeepsStoredResultsAndTheOrderOfALine) {
+TEST_F(Snapshot, KeepsStoredResultsAndTheOrderOfAQueue) {
   const Write acquire{ada.id, {1}, {}, Acquire{"printer", {1}, {1s}}};
   const Token token = as<Granted>(ada.send(acquire)).token;
   const Handle first = bob.queue("printer");

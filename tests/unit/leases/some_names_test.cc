@@ -3,9 +3,9 @@
 
 #include <random>
 
-#include "leases/secrets.h"
-#include "leases/validation.h"
-#include "leases/versions.h"
+#include "leases/admission/secrets.h"
+#include "leases/admission/validation.h"
+#include "leases/operations/versions.h"
 #include "unit/leases/harness.h"
 
 namespace tidelock::leases {

@@ -1,8 +1,8 @@
-// What an accepted loss makes of the writes that may or may not have been saved.
-#include "leases/tail.h"
+// What an accepted loss makes of the writes that may or may not have been committed.
+#include "leases/tails/tail.h"
 
-#include "leases/events.h"
 #include "leases/logged_limits.h"
+#include "leases/operations/events.h"
 #include "unit/leases/harness.h"
 
 namespace tidelock::leases {
@@ -13,7 +13,7 @@ class Tails : public Story, public testing::WithParamInterface<bool> {
  protected:
   static constexpr Limits kAfterTheLoss{.counts_from = 1'000'000, .grants_from = 2s};
 
-  Tails() { service.machine.configure(saved); }
+  Tails() { service.machine.configure(committed); }
 
   static void log(TailReader& reader, nopaxos::Credential by, const Operation& operation) {
     const Bytes body = wire::encode(Request(Write{{1}, {9}, {8}, operation}));
@@ -60,9 +60,9 @@ class Tails : public Story, public testing::WithParamInterface<bool> {
     return take_cordon(lease) ? std::optional(listed.front()) : std::nullopt;
   }
 
-  const nopaxos::ClusterConfig saved = founding_config({});
-  TailReader source{saved};
-  TailReader other{saved};
+  const nopaxos::ClusterConfig committed = founding_config({});
+  TailReader source{committed};
+  TailReader other{committed};
 };
 
 TEST_P(Tails, EveryNameThatOneCordonsOrUncordonsGetsANewCordon) {
@@ -154,7 +154,7 @@ TEST_P(Tails, ARightMayHaveComeOrGoneInOne) {
 }
 
 TEST_P(Tails, NoLimitRefusesAHold) {
-  other.read(after(saved, [](LoggedLimits& limits) { limits.in_force.max_leases = 10; }));
+  other.read(after(committed, [](LoggedLimits& limits) { limits.in_force.max_leases = 10; }));
   for (int i = 0; i < 5000; ++i) log(other, kOperator, Cordon{std::to_string(i % 2500)});
   EXPECT_EQ(other.tail().names.size(), 2500);
   start_over();
@@ -163,12 +163,13 @@ TEST_P(Tails, NoLimitRefusesAHold) {
 }
 
 TEST_P(Tails, OnlyTheLastConfigurationOfALogIsInDoubt) {
-  const auto more_room = after(saved, [](auto& limits) { limits.in_force.max_leases = 9'000'000; });
+  const auto more_room =
+      after(committed, [](auto& limits) { limits.in_force.max_leases = 9'000'000; });
   const auto longer = after(more_room, [](LoggedLimits& limits) {
     limits.ttl_ceiling = limits.in_force.max_ttl = 1h;
     limits.in_force.max_wait = 1h;
   });
-  source.read(after(saved, [](auto& limits) { limits.in_force.max_clients = 5; }));  // Barred.
+  source.read(after(committed, [](auto& limits) { limits.in_force.max_clients = 5; }));  // Barred.
   other.read(more_room);
   other.read(longer);
   start_over();
@@ -182,9 +183,9 @@ TEST_P(Tails, EveryConfigurationBeyondAHoleIsInDoubt) {
     return after(config, [&](auto& limits) { limits.in_force.max_clients = count; });
   };
   other.read(
-      after(saved, [](auto& limits) { limits.in_force.max_leases = 9'000'000; }));  // Barred.
+      after(committed, [](auto& limits) { limits.in_force.max_leases = 9'000'000; }));  // Barred.
   other.pass_hole();
-  const auto lowered = with_clients(saved, 5000);
+  const auto lowered = with_clients(committed, 5000);
   other.read(lowered);
   other.read(with_clients(lowered, 6000));
   start_over();
@@ -193,11 +194,11 @@ TEST_P(Tails, EveryConfigurationBeyondAHoleIsInDoubt) {
 
 TEST_P(Tails, AnEarlierAttemptsSnapshotMentionsWhatDiffers) {
   for (const Bytes name : {"revoked", "rotated", "same"}) add(name, Right::kRead);
-  std::vector tails{Tail{.saved = saved, .accounts = service.machine.principals()}};
+  std::vector tails{Tail{.committed = committed, .accounts = service.machine.principals()}};
   ada.write(Administer{"revoked", Administer::Remove{}});
   ada.write(Cordon{"saved-there"});
   log_at_source(Administer{"rotated", Administer::Rotate{}});
-  source.read(after(saved, [](auto& limits) { limits.in_force.max_clients = 5000; }));
+  source.read(after(committed, [](auto& limits) { limits.in_force.max_clients = 5000; }));
   start_over();
 
   const LeaseMachine& first = service.machine;

@@ -12,12 +12,12 @@ TEST_F(TermsOfAGrant, AWaiterGetsNoTtlAboveAQuotaThatWasLowered) {
   const Administer add{"runners", Administer::Add{policy, fresh_serial(1, 1)}};
   User runner(service, as<Principal>(ada.write(add)).credential);
   const Handle held = bob.hold("printer");
-  const Handle place = runner.queue("printer", {10min});
+  const Handle waiter = runner.queue("printer", {10min});
   policy.quota.ttl = 5s;
   ASSERT_TRUE(is<Principal>(ada.write(Administer{"runners", Administer::Amend{policy}})));
   ASSERT_EQ(reason(runner.try_acquire("scanner", {10min})), Reason::kDenied);
   bob.release(held);
-  const Result result = runner.write(Confirm{place});
+  const Result result = runner.write(Confirm{waiter});
   EXPECT_EQ(reason(result), Reason::kDenied);
   EXPECT_TRUE(is<Granted>(cat.try_acquire("printer")));
 }

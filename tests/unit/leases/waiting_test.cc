@@ -7,7 +7,7 @@ namespace {
 
 using Waiting = Story;
 
-TEST_F(Waiting, AReleaseCallsTheFirstInLineOnItsOwnConnection) {
+TEST_F(Waiting, AReleaseCallsTheFirstInTheQueueOnItsOwnConnection) {
   const Handle lease = ada.hold("printer");
   const Handle bobs = bob.queue("printer");
   const Handle cats = cat.queue("printer");
@@ -21,7 +21,7 @@ TEST_F(Waiting, AReleaseCallsTheFirstInLineOnItsOwnConnection) {
   EXPECT_GT(bob.confirm(bobs).token, cats.token);
 }
 
-TEST_F(Waiting, AClientHasOnePlaceInALine) {
+TEST_F(Waiting, AClientHasOnePlaceInAQueue) {
   const Acquire again{"printer", {}, {1s}, 1min};
   const Handle lease = ada.hold("printer");
   cat.queue("printer");
@@ -37,11 +37,11 @@ TEST_F(Waiting, AClientHasOnePlaceInALine) {
 
 TEST_F(Waiting, ACalledWaiterHoldsNothingYet) {
   const Handle lease = ada.hold("printer");
-  const Handle place = bob.queue("printer");
+  const Handle waiter = bob.queue("printer");
   ada.release(lease);
 
-  EXPECT_FALSE(service.validate("printer", place.token));
-  EXPECT_EQ(reason(bob.write(Renew{place})), Reason::kGone);
+  EXPECT_FALSE(service.validate("printer", waiter.token));
+  EXPECT_EQ(reason(bob.write(Renew{waiter})), Reason::kGone);
   EXPECT_EQ(service.get("printer").holder_count, 0U);
   EXPECT_EQ(service.get("printer").waiter_count, 1U);
 }
@@ -49,16 +49,16 @@ TEST_F(Waiting, ACalledWaiterHoldsNothingYet) {
 // A waiter believes from the moment it confirms, not from the moment it was called.
 TEST_F(Waiting, ALateConfirmationStillGetsAWholeTtl) {
   const Handle first = ada.hold("printer");
-  const Handle place = bob.queue("printer", {1s});
+  const Handle waiter = bob.queue("printer", {1s});
   ada.release(first);
   service.pass(400ms);
 
-  const Handle lease = bob.confirm(place);
+  const Handle lease = bob.confirm(waiter);
   service.pass(999ms);
   EXPECT_TRUE(service.validate("printer", lease.token));
 }
 
-TEST_F(Waiting, AWaiterIsRemindedAndThenLosesItsTurnButNotItsPlace) {
+TEST_F(Waiting, AWaiterIsRemindedAndThenLosesItsOfferButNotItsPlace) {
   const Handle lease = ada.hold("printer");
   const Handle bobs = bob.queue("printer");
   const Handle cats = cat.queue("printer");
@@ -79,13 +79,13 @@ TEST_F(Waiting, AWaiterIsRemindedAndThenLosesItsTurnButNotItsPlace) {
 
 TEST_F(Waiting, ExpiryCallsAWaiterAtTheRenewedDeadline) {
   const Handle lease = ada.hold("printer", {1s});
-  const Handle place = bob.queue("printer");
+  const Handle waiter = bob.queue("printer");
   service.pass(500ms);
   ada.write(Renew{lease});
   service.pass(999ms);
   EXPECT_THAT(service.take_called(), IsEmpty());
   service.pass(1ms);
-  EXPECT_THAT(service.take_called(), ElementsAre(place.token));
+  EXPECT_THAT(service.take_called(), ElementsAre(waiter.token));
 }
 
 TEST_F(Waiting, ASharerDoesNotPassAWaitingWriter) {
@@ -110,24 +110,24 @@ TEST_F(Waiting, AWaitThatRunsOutMakesWayForThoseBehind) {
 
 TEST_F(Waiting, ACrowdOfSharersIsCalledInOrderUpToTheirLimit) {
   const Handle lease = ada.hold("table");
-  std::vector<Token> places;
-  for (int i = 0; i < 150; ++i) places.push_back(User(service).queue("table", {1s, 100}).token);
+  std::vector<Token> waiters;
+  for (int i = 0; i < 150; ++i) waiters.push_back(User(service).queue("table", {1s, 100}).token);
   ada.release(lease);
   service.pass(1ms);
 
-  places.resize(100);
-  EXPECT_EQ(service.take_called(), places);
+  waiters.resize(100);
+  EXPECT_EQ(service.take_called(), waiters);
 }
 
 TEST_F(Waiting, TenThousandWaitersAreServedInOrder) {
   Handle lease = ada.hold("hot");
-  std::vector<Handle> places(10'000);
-  for (Handle& place : places) place = User(service).queue("hot");
+  std::vector<Handle> waiters(10'000);
+  for (Handle& waiter : waiters) waiter = User(service).queue("hot");
 
-  for (const Handle& place : places) {
+  for (const Handle& waiter : waiters) {
     bob.release(lease);
-    ASSERT_THAT(service.take_called(), ElementsAre(place.token));
-    lease = bob.confirm(place);
+    ASSERT_THAT(service.take_called(), ElementsAre(waiter.token));
+    lease = bob.confirm(waiter);
   }
 }
 

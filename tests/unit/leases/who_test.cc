@@ -1,5 +1,5 @@
-#include "leases/streams.h"
-#include "leases/versions.h"
+#include "leases/operations/versions.h"
+#include "leases/streams/streams.h"
 #include "unit/leases/reloaded_story.h"
 
 namespace tidelock::leases {
@@ -43,13 +43,13 @@ TEST_F(Who, HoldersAndWaitersShowTheirPrincipalHostAndSecondThroughASnapshot) {
   User batch = user_at("batch", kSixth);
   runner.hold("m");
   service.machine.note_date(kNoon + 61'999ms);
-  const Handle place = batch.queue("m");
+  const Handle entry = batch.queue("m");
   service.send(Goodbye{runner.id}, runner.caller);
   reload();
   const Inspected found = inspect("m");
   EXPECT_EQ(words(found.holders.at(0)), "runners 10.0.0.7 12:00:00.000");
   EXPECT_EQ(words(found.waiters.at(0).by), "batch fd00::6 12:01:01.000");
-  EXPECT_EQ(found.waiters.at(0).place, place.token);
+  EXPECT_EQ(found.waiters.at(0).waiter, entry.token);
   batch.hold("n");
   EXPECT_EQ(words(inspect("n").holders.at(0)), "batch fd00::6 12:01:01.000");
 }
@@ -100,17 +100,18 @@ TEST_F(Who, PagesShowEveryHolderAndWaiterOnceAtTheLargestSizes) {
     return user.write(Relay{.operation = Acquire{name, {1}, std::move(terms), 1h}, .host = kSixth});
   };
   std::vector<Token> holders;
-  std::vector<Token> places;
+  std::vector<Token> entries;
   for (std::size_t i = 0; i < 60; ++i) {
     holders.push_back(
         as<Granted>(claim({1min, kShared, Bytes(i % 20 == 0 ? kMaxValue : 0, 'v')})).token);
   }
   for (int i = 0; i < 60; ++i) {
-    places.push_back(as<Queued>(claim({1s})).place);
+    entries.push_back(as<Queued>(claim({1s})).waiter);
     service.pass(100ms);
-    user.write(Confirm{{places[i / 2], {1}}});  // So the line's order is not that of arrival.
+    user.write(
+        Confirm{{entries[i / 2], {1}}});  // So the wait queue's order is not that of arrival.
   }
-  places.push_back(as<Queued>(bob.write(Preempt{{name, {1}, {1s}, 1h}})).place);
+  entries.push_back(as<Queued>(bob.write(Preempt{{name, {1}, {1s}, 1h}})).waiter);
   ada.write(Cordon{name, Bytes(kMaxReason, 'r')});
   std::vector<Token> seen;
   for (std::size_t before = 1; before != seen.size();) {
@@ -123,10 +124,10 @@ TEST_F(Who, PagesShowEveryHolderAndWaiterOnceAtTheLargestSizes) {
   for (std::size_t before = 1; before != seen.size();) {
     before = seen.size();
     for (const auto& waiter : inspect(name, seen.empty() ? Token{} : seen.back(), true).waiters) {
-      seen.push_back(waiter.place);
+      seen.push_back(waiter.waiter);
     }
   }
-  EXPECT_EQ(seen, places);
+  EXPECT_EQ(seen, entries);
 }
 
 TEST_F(Who, CountsGrantsAndHowTheyEnd) {
@@ -146,8 +147,8 @@ TEST_F(Who, RecordsTheActionsOfOperatorsThatTookEffect) {
   User oncall = user_at("oncall", kNinth);
   ada.hold("m");
   bob.queue("m");
-  oncall.write(ClearLine{"m"});
-  oncall.write(ClearLine{"m"});
+  oncall.write(ClearWaitQueue{"m"});
+  oncall.write(ClearWaitQueue{"m"});
   oncall.write(Administer{"default", Administer::Remove{}});  // It is denied.
   nopaxos::ClusterConfig config = first_config(support::with_long_leases({.max_waiters = 5}));
   service.machine.configure(config);

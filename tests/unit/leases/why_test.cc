@@ -1,6 +1,6 @@
 // What the history and a holder are told of a lease's end.
-#include "leases/failures.h"
-#include "leases/streams.h"
+#include "leases/operations/failures.h"
+#include "leases/streams/streams.h"
 #include "unit/leases/harness.h"
 
 namespace tidelock::leases {

@@ -64,7 +64,7 @@ TEST_F(Surveys, ALeaderThatChangedDuringAnOutageIsAFailover) {
   survey();
   status.replicas[1]->status.phase = Phase::kLeading;
   for (const int index : {1, 2}) {
-    status.replicas[index]->status.standing.last_normal = {.number = {2}, .leader = 1};
+    status.replicas[index]->status.hard_state.last_normal = {.number = {2}, .leader = 1};
   }
   survey();
 

@@ -56,7 +56,7 @@ TEST(UdpSocket, CountsWhatItsBacklogHadNoRoomFor) {
   EXPECT_GT(receiver.backlog().value().bytes, 0);
 }
 
-TEST(Outbox, DatagramsArriveWholeAndInOrderWhateverTrainsTheyForm) {
+TEST(Outbox, DatagramsArriveWholeAndInOrderWhateverGsoBatchesTheyForm) {
   UdpSocket sender(kAnyPort), receiver(kAnyPort);
   receiver.enlarge_buffers();
   std::vector<Bytes> sent;
@@ -71,9 +71,9 @@ TEST(Outbox, DatagramsArriveWholeAndInOrderWhateverTrainsTheyForm) {
 
   send_all();
   EXPECT_EQ(receive(receiver, sent.size()), sent);
-  receiver.accept_trains();
+  receiver.accept_gro_batches();
   send_all();
-  EXPECT_EQ(receive(receiver, sent.size(), Inbox::for_trains()), sent);
+  EXPECT_EQ(receive(receiver, sent.size(), Inbox::for_gro_batches()), sent);
 }
 
 // Batches of every size, so that some leave from the sending thread and some from this one.

@@ -69,7 +69,7 @@ TEST_F(AsksTest, ADistantPeerIsSoonAskedOnlyOnce) {
   EXPECT_EQ(asks_for(30, 10ms), 1);
 }
 
-TEST_F(AsksTest, AnAnswerThatComesAfterWeGaveUpTeachesPatience) {
+TEST_F(AsksTest, AnAnswerThatComesAfterWeGaveUpLengthensTheTimeout) {
   for (std::uint64_t item = 1; item < 30; ++item) {
     const auto lacks = [](std::uint64_t) { return false; };
     EXPECT_EQ(asks.due(item, item, lacks, agenda).size(), 1);

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "leases/requests.h"
+#include "leases/operations/requests.h"
 #include "nopaxos/normal/results_window.h"
 #include "protocol/batch_writer.h"
 #include "protocol/parsed_batch.h"
@@ -234,8 +234,9 @@ TEST_F(ResultsByPlace, MayBeNoticesMissingRepeatedOrOutOfOrder) {
 }
 
 TEST_F(ResultsByPlace, FitTheLeastMtu) {
-  constexpr std::size_t kRoom = 1280 - 48 - 51 - 8;  // Less IPv6 and UDP, the seal and the charter.
-  constexpr std::size_t kLargestNumbers = 4 * 7;     // A view, a session and a slot after a loss.
+  constexpr std::size_t kRoom =
+      1280 - 48 - 51 - 8;  // Less IPv6 and UDP, the seal and the config fingerprint.
+  constexpr std::size_t kLargestNumbers = 4 * 7;  // A view, a session and a slot after a loss.
   const Bytes large(kMaxOutputBody, 'x');
   execute({1}, {answer(0, large), answer(1, "b"), answer(2, large), answer(3, large.substr(1090))});
   execute({2}, {answer(0, large)});

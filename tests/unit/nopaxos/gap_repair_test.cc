@@ -30,7 +30,7 @@ TEST(GapRepair, StampsThatWereOnlyLateDoNotShortenTheWaitForARepair) {
   Context context{.self = 0, .network = network};
   Log log;
   GapRepair gaps(context, log);
-  const auto gives_up_before = [&](Duration arrival, Slot saved) {
+  const auto gives_up_before = [&](Duration arrival, Slot committed) {
     const Slot slot = log.end().next();
     gaps.note_stamped({}, slot);
     bool hopeless = false;
@@ -39,7 +39,7 @@ TEST(GapRepair, StampsThatWereOnlyLateDoNotShortenTheWaitForARepair) {
       context.agenda.set_time(context.now() + 100us);
       hopeless |= gaps.next_is_hopeless();
     }
-    gaps.add(sequencer_node(0), {.slot = slot, .saved = saved, .batch = "b"});
+    gaps.add(sequencer_node(0), {.slot = slot, .committed = committed, .batch = "b"});
     log.append_batch(gaps.take_next().value_or(""));
     return hopeless;
   };

@@ -18,26 +18,26 @@ Certificate voted_by(std::initializer_list<ReplicaIndex> voters) {
 }
 
 TEST(Certificate, NeedsTheLeaderAndAMajority) {
-  EXPECT_TRUE(voted_by({1, 0, 4}).proves_saved(kFive));
-  EXPECT_FALSE(voted_by({}).proves_saved(kFive));
-  EXPECT_FALSE(voted_by({1, 0}).proves_saved(kFive));
-  EXPECT_FALSE(voted_by({0, 2, 3, 4}).proves_saved(kFive));
-  EXPECT_FALSE(voted_by({1, 0, 0}).proves_saved(kFive));
-  EXPECT_FALSE(voted_by({1, 0, 5}).proves_saved(kFive));
+  EXPECT_TRUE(voted_by({1, 0, 4}).proves_committed(kFive));
+  EXPECT_FALSE(voted_by({}).proves_committed(kFive));
+  EXPECT_FALSE(voted_by({1, 0}).proves_committed(kFive));
+  EXPECT_FALSE(voted_by({0, 2, 3, 4}).proves_committed(kFive));
+  EXPECT_FALSE(voted_by({1, 0, 0}).proves_committed(kFive));
+  EXPECT_FALSE(voted_by({1, 0, 5}).proves_committed(kFive));
 }
 
 TEST(Certificate, NeedsVotesThatMatchAndCoverTheSlot) {
   Certificate other_digest = voted_by({1, 0, 4});
   other_digest.votes[2].mark.digest = {0xdef};
-  EXPECT_FALSE(other_digest.proves_saved(kFive));
+  EXPECT_FALSE(other_digest.proves_committed(kFive));
 
   Certificate other_view = voted_by({1, 0, 4});
   other_view.votes[2].view.incarnation = {78};
-  EXPECT_FALSE(other_view.proves_saved(kFive));
+  EXPECT_FALSE(other_view.proves_committed(kFive));
 
   Certificate too_early = voted_by({1, 0, 4});
   too_early.slot = kMark.slot.next();
-  EXPECT_FALSE(too_early.proves_saved(kFive));
+  EXPECT_FALSE(too_early.proves_committed(kFive));
 }
 
 bool is_quorum(int verified, int unproven, int lost, int trusted = 0) {

@@ -8,12 +8,12 @@ namespace tidelock::nopaxos {
 namespace {
 
 struct LeaseTime : testing::Test {
-  LeaseTime() { clock.note_save(now); }
+  LeaseTime() { clock.note_commit(now); }
 
-  // How far the clock moves while a slot is saved every 20 ms.
+  // How far the clock moves while a slot is committed every 20 ms.
   Duration serve_for(Duration duration) {
     const Duration before = clock.read(now);
-    for (const Instant end = now + duration; now < end;) clock.note_save(now += 20ms);
+    for (const Instant end = now + duration; now < end;) clock.note_commit(now += 20ms);
     return clock.read(now) - before;
   }
 
@@ -21,23 +21,23 @@ struct LeaseTime : testing::Test {
   ServiceClock clock{1h, now};
 };
 
-TEST_F(LeaseTime, StandsStillWhileNothingIsSavedAndNeverMakesUpForIt) {
+TEST_F(LeaseTime, StandsStillWhileNothingIsCommittedAndNeverMakesUpForIt) {
   EXPECT_EQ(serve_for(1s), 1s);
-  clock.note_save(now += 1min);
-  EXPECT_EQ(clock.read(now), 1s + ServiceClock::kRunsAfterSave);
+  clock.note_commit(now += 1min);
+  EXPECT_EQ(clock.read(now), 1s + ServiceClock::kRunsAfterCommit);
   EXPECT_EQ(serve_for(1s), 1s);
 }
 
-TEST_F(LeaseTime, StandsStillUntilTheFirstSave) {
+TEST_F(LeaseTime, StandsStillUntilTheFirstCommit) {
   clock = {1h, now};
-  clock.note_save(now += 1s);
+  clock.note_commit(now += 1s);
   EXPECT_EQ(clock.read(now + 10ms), 10ms);
 }
 
 TEST_F(LeaseTime, SkipsAPauseOfTheSequencer) {
   clock = {50ms, now};
-  clock.note_save(now);
-  for (const Duration step : {10ms, 300ms, 10ms, 60ms, 10ms}) clock.note_save(now += step);
+  clock.note_commit(now);
+  for (const Duration step : {10ms, 300ms, 10ms, 60ms, 10ms}) clock.note_commit(now += step);
   EXPECT_EQ(clock.read(now), 30ms);
 }
 
@@ -65,7 +65,7 @@ TEST_F(LeaseTime, FromVersion4RunsAtFullSpeedInDoubtAndSaysSo) {
 TEST_F(LeaseTime, FromVersion4WaitsTwoSecondsInDoubtForSlowDisks) {
   clock.begin_to_mark_doubt(now);
   clock.set_awaits_disks(true, now);
-  EXPECT_FALSE(clock.take_doubt(now += ServiceClock::kRunsAfterSave));
+  EXPECT_FALSE(clock.take_doubt(now += ServiceClock::kRunsAfterCommit));
   EXPECT_TRUE(clock.take_doubt(now += 1min));
   EXPECT_EQ(clock.read(now), 2s);
 }
@@ -73,14 +73,14 @@ TEST_F(LeaseTime, FromVersion4WaitsTwoSecondsInDoubtForSlowDisks) {
 TEST_F(LeaseTime, DoesNotWaitForReplicasThatItOnlyHears) {
   clock.begin_to_mark_doubt(now);
   clock.set_hears_replicas(true, now);
-  EXPECT_EQ(clock.read(now + 1min), ServiceClock::kRunsAfterSave);
+  EXPECT_EQ(clock.read(now + 1min), ServiceClock::kRunsAfterCommit);
 }
 
 TEST_F(LeaseTime, CountsAnOutageFromTheLastVotesThoughTheirAnswerComesLater) {
   clock.begin_to_mark_doubt(now);
   clock.note_votes(now);
   clock.note_answer(now += 50ms);
-  EXPECT_EQ(clock.read(now + 1min), ServiceClock::kRunsAfterSave);
+  EXPECT_EQ(clock.read(now + 1min), ServiceClock::kRunsAfterCommit);
 }
 
 TEST_F(LeaseTime, WithholdsAllTheTimeOfServiceThatItDidNotCount) {
@@ -95,7 +95,7 @@ TEST_F(LeaseTime, WithholdsAllTheTimeOfServiceThatItDidNotCount) {
 }
 
 TEST_F(LeaseTime, WithholdsNothingForAnOutage) {
-  clock.note_save(now += 1min);
+  clock.note_commit(now += 1min);
   EXPECT_EQ(clock.take_withheld(now), 0ms);
 }
 
@@ -108,13 +108,13 @@ TEST_F(LeaseTime, ATickWithTheMostWithheldIsStillATick) {
 TEST_F(LeaseTime, AChangeOfSpeedDoesNotStartAClockThatStandsStill) {
   clock.set_service(Service::kStrained, now += 1s);
   clock.set_service(Service::kNormal, now += 1s);
-  EXPECT_EQ(clock.read(now + 1s), ServiceClock::kRunsAfterSave);
+  EXPECT_EQ(clock.read(now + 1s), ServiceClock::kRunsAfterCommit);
 }
 
 // A host may read its clock for a message before the sequencer last read it for a stamp.
-TEST_F(LeaseTime, ASaveWithAnEarlierTimeCountsNoTimeTwice) {
+TEST_F(LeaseTime, ACommitWithAnEarlierTimeCountsNoTimeTwice) {
   clock.set_service(Service::kStrained, now + 40ms);
-  clock.note_save(now + 20ms);
+  clock.note_commit(now + 20ms);
   EXPECT_EQ(clock.read(now + 40ms), 40ms);
 }
 

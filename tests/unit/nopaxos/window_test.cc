@@ -10,9 +10,9 @@ struct OverloadedGroup : testing::Test {
   void run_for(Duration duration) {
     for (const Instant end = now + duration; now < end; now += 1ms) {
       const auto slots = static_cast<double>(window.slots());
-      const double rate = std::min(capacity, slots * (1s / 1.0 / time_to_save));
+      const double rate = std::min(capacity, slots * (1s / 1.0 / time_to_commit));
       window.note_answered(static_cast<std::size_t>(rate * kMaxBatch / 1000));
-      window.note_save(std::exchange(is_first, false) ? time_to_save : wait(rate));
+      window.note_commit(std::exchange(is_first, false) ? time_to_commit : wait(rate));
       window.advance(now);
     }
   }
@@ -21,7 +21,7 @@ struct OverloadedGroup : testing::Test {
   }
 
   double capacity = 100'000;
-  Duration time_to_save = 1ms;
+  Duration time_to_commit = 1ms;
   bool is_first = true;
   Instant now{1h};
   Settings settings;
@@ -44,15 +44,15 @@ TEST_F(OverloadedGroup, ASlowGroupKeepsTheLeastWindow) {
 }
 
 TEST_F(OverloadedGroup, ADistantGroupGetsTheWindowThatItsRoundTripNeeds) {
-  time_to_save = 60ms;
+  time_to_commit = 60ms;
   capacity = 40'000;
   run_for(3s);
-  EXPECT_GE(wait(capacity), time_to_save);
+  EXPECT_GE(wait(capacity), time_to_commit);
   run_for(60s);
-  EXPECT_LE(wait(capacity), 40ms + 2 * time_to_save) << "its own queue does not widen it";
+  EXPECT_LE(wait(capacity), 40ms + 2 * time_to_commit) << "its own queue does not widen it";
 }
 
-// Each sync saves what was stamped before it began, which is half of a full window.
+// Each sync commits what was stamped before it began, which is half of a full window.
 TEST_F(OverloadedGroup, ASpellOfSlowSyncsDoesNotCutTheThroughput) {
   capacity = 40'000;
   run_for(1s);
@@ -60,7 +60,7 @@ TEST_F(OverloadedGroup, ASpellOfSlowSyncsDoesNotCutTheThroughput) {
   for (int sync = 0; sync < 50; ++sync) {
     slots = std::min<std::size_t>(window.slots() / 2, 1600);
     window.note_answered(slots * kMaxBatch);
-    window.note_save(80ms);
+    window.note_commit(80ms);
     window.advance(now += 40ms);
   }
   EXPECT_EQ(slots, 1600);

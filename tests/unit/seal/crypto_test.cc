@@ -101,7 +101,7 @@ TEST(Crypto, DerivesAsHmacSha256) {
             "b4f90804d90693a3bb279bedf3c18cecd1ae6fe5cd31020b24c8c6d8ae91fc6a");
 }
 
-// Journals and snapshots depend on it. This is AES-256 of a zero block under a zero key.
+// WALs and snapshots depend on it. This is AES-256 of a zero block under a zero key.
 TEST(Crypto, AWordsHashIsHalfOfAnAesBlock) {
   EXPECT_EQ(hex(bytes_of(WordHash(Key{})(0))), "dc95c078a2408989");
   EXPECT_NE(WordHash(Key{})(1), WordHash(Key{})(0));

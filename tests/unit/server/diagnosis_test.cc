@@ -1,9 +1,9 @@
-#include "admin/diagnosis.h"
+#include "admin/status/diagnosis.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "admin/backup.h"
+#include "admin/recovery/backup.h"
 #include "support/known_issue.h"
 
 namespace tidelock::server {
@@ -19,10 +19,11 @@ constexpr nopaxos::ReplicaSet kAll{true, true, true, true, true};
 class Diagnosing : public testing::Test {
  protected:
   Diagnosing() {
-    const ProcessReport process{.charter = charter_of(config), .build = this_build()};
+    const ProcessReport process{.config_fingerprint = config_fingerprint_of(config),
+                                .build = this_build()};
     const ReplicaReport follower{
         process,
-        {.phase = Phase::kFollowing, .standing = {.trust = Trust::kVerified}, .voting = true}};
+        {.phase = Phase::kFollowing, .hard_state = {.trust = Trust::kVerified}, .voting = true}};
     status.replicas.assign(5, follower);
     status.replicas[0]->status.phase = Phase::kLeading;
     status.sequencers = {SequencerReport{process, {.active = true, .reaches = kAll}},
@@ -33,7 +34,7 @@ class Diagnosing : public testing::Test {
 
   void restart_all(Trust trust) {
     for (auto& replica : status.replicas) {
-      replica->status = {.incarnation = {1}, .standing = {.trust = trust}};
+      replica->status = {.incarnation = {1}, .hard_state = {.trust = trust}};
     }
   }
   Finding first() { return diagnose(status, config).at(0); }
@@ -49,7 +50,8 @@ TEST_F(Diagnosing, AHealthyClusterHasNoFindings) {
 
 TEST_F(Diagnosing, ProxiesWithOneProblemShareAFindingAndNoneIsBlamedForAnOutage) {
   config.proxies = config::on_one_machine("", net::Address::resolve("127.0.0.1:1"), 3).proxies;
-  status.proxies.assign(3, ProxyReport{{.charter = charter_of(config), .build = this_build()}});
+  status.proxies.assign(
+      3, ProxyReport{{.config_fingerprint = config_fingerprint_of(config), .build = this_build()}});
   status.proxies[1]->frontend.stats.in_service = true;
   for (auto& sequencer : status.sequencers) sequencer->proxies = 1 << 1;
   EXPECT_FALSE(status.healthy());
@@ -169,7 +171,8 @@ TEST_F(Diagnosing, SlowDisksAreNamedAndAreNoReasonToAcceptALoss) {
 
 TEST_F(Diagnosing, ALongReplayAfterAColdStartIsNoReasonToAcceptALoss) {
   restart_all(Trust::kVerified);
-  for (const int index : {0, 1, 2, 3}) status.replicas[index]->status.standing.sync_point = {9000};
+  for (const int index : {0, 1, 2, 3})
+    status.replicas[index]->status.hard_state.sync_point = {9000};
   EXPECT_TRUE(status.awaits_replay());
   EXPECT_THAT(first().problem, HasSubstr("replaying their logs"));
   EXPECT_THAT(first().advice, Not(HasSubstr("accept-loss")));
@@ -184,14 +187,14 @@ TEST_F(Diagnosing, ALongReplayAfterAColdStartIsNoReasonToAcceptALoss) {
 }
 
 // An election checks the markers against the log that it would take, and not the longest.
-TEST_F(Diagnosing, ALongUnsavedTailHidesNoLossThatAMarkerShows) {
+TEST_F(Diagnosing, ALongUncommittedTailHidesNoLossThatAMarkerShows) {
   restart_all(Trust::kUnproven);
   for (auto& replica : status.replicas) {
     replica->status.birth = {7};
     replica->status.end = {100};
-    replica->status.standing.last_normal = {.number = {2}};
+    replica->status.hard_state.last_normal = {.number = {2}};
   }
-  status.replicas[4]->status = {.marked = {.birth = {7}, .saved = {150}}};
+  status.replicas[4]->status = {.marked = {.birth = {7}, .committed = {150}}};
   EXPECT_THAT(first().problem, HasSubstr("remembers saved writes"));
 
   status.replicas[0]->status.end = {200};
@@ -199,7 +202,7 @@ TEST_F(Diagnosing, ALongUnsavedTailHidesNoLossThatAMarkerShows) {
   status.replicas[1]->status.last_noop = {90};
   EXPECT_THAT(first().problem, HasSubstr("remembers saved writes"));
   status.replicas[1]->status.last_noop = {};
-  status.replicas[0]->status.standing.last_normal = {.number = {1}};
+  status.replicas[0]->status.hard_state.last_normal = {.number = {1}};
   EXPECT_THAT(first().problem, HasSubstr("remembers saved writes"));
 }
 
@@ -209,7 +212,7 @@ TEST_F(Diagnosing, OnlyAMarkerOfALaterHistoryIsAReasonToWait) {
     replica->status.birth = {7};
     replica->status.session.number = {500};
   }
-  status.replicas[4]->status = {.marked = {.birth = {8}, .saved = {9000}, .session = {300}}};
+  status.replicas[4]->status = {.marked = {.birth = {8}, .committed = {9000}, .session = {300}}};
   EXPECT_TRUE(status.has_quorum());
   status.replicas[4]->status.marked.session = {700};
   EXPECT_FALSE(status.has_quorum());
@@ -223,19 +226,19 @@ TEST_F(Diagnosing, ARebootIsOfferedOnlyIfALaterHistoryIsAllThatIsInTheWay) {
     replica->status.end = {100};
   }
   status.replicas[4]->status.marked = {.birth = {8}, .session = {700}};
-  status.replicas[3]->status.marked = {.birth = {7}, .saved = {100}};
+  status.replicas[3]->status.marked = {.birth = {7}, .committed = {100}};
   EXPECT_THAT(first().problem, HasSubstr("on replica 4,"));
   EXPECT_THAT(first().advice, HasSubstr("granted nothing"));
   EXPECT_THAT(first().advice, HasSubstr("reboot the machine of replica 4,"));
   EXPECT_THAT(first().advice, HasSubstr("if in doubt, REBOOT NO REPLICA"));
 
-  for (const int lost : {2, 3, 4}) status.replicas[lost]->status.standing.trust = Trust::kLost;
+  for (const int lost : {2, 3, 4}) status.replicas[lost]->status.hard_state.trust = Trust::kLost;
   EXPECT_THAT(first().problem, HasSubstr("remembers a later history"));
   EXPECT_THAT(first().advice, testing::StartsWith("REBOOT NO REPLICA"));
-  status.replicas[2]->status.standing.trust = Trust::kUnproven;
+  status.replicas[2]->status.hard_state.trust = Trust::kUnproven;
   EXPECT_THAT(first().advice, HasSubstr("reboot the machine of"));
 
-  status.replicas[3]->status.marked.saved = {101};
+  status.replicas[3]->status.marked.committed = {101};
   EXPECT_THAT(first().problem, HasSubstr("remembers saved writes"));
   EXPECT_THAT(first().advice, testing::StartsWith("REBOOT NO REPLICA"));
 }
@@ -257,7 +260,7 @@ TEST_F(Diagnosing, ARebootAloneIsNotOfferedWhileASequencerRemembersTheLaterHisto
 TEST_F(Diagnosing, NoLossIsAcceptedUntilTheReplayHasEnded) {
   restart_all(Trust::kVerified);
   status.sequencers[0]->status.stalled = true;
-  for (auto& replica : status.replicas) replica->status.standing.sync_point = {9000};
+  for (auto& replica : status.replicas) replica->status.hard_state.sync_point = {9000};
   EXPECT_THAT(objection_to_loss(status, config), testing::Optional(HasSubstr("still replaying")));
 
   for (auto& replica : status.replicas) replica->status.executed = {9000};
@@ -273,11 +276,11 @@ TEST_F(Diagnosing, AVerifiedReplicaThatMustCatchUpFirstIsNamed) {
   status.replicas[4]->status.phase = Phase::kCatchingUp;
   EXPECT_THAT(first().problem, Not(HasSubstr("replica 4")));
 
-  for (const int index : {3, 4}) status.replicas[index]->status.standing.trust = Trust::kVerified;
+  for (const int index : {3, 4}) status.replicas[index]->status.hard_state.trust = Trust::kVerified;
   EXPECT_THAT(first().problem, HasSubstr("waits for replica 4 to catch up"));
   EXPECT_THAT(first().advice, Not(HasSubstr("accept-loss")));
 
-  for (const int index : {1, 2}) status.replicas[index]->status.standing.trust = Trust::kVerified;
+  for (const int index : {1, 2}) status.replicas[index]->status.hard_state.trust = Trust::kVerified;
   EXPECT_THAT(first().problem, Not(HasSubstr("replica 4")));
 }
 
@@ -312,7 +315,7 @@ TEST_F(Diagnosing, AnEmptyReplicaIsAdvisedWithItsRiskAndOnlyWhereItWouldEndTheWa
   status.replicas[2].reset();
   EXPECT_THAT(first().advice, AllOf(HasSubstr("start an empty replica"), HasSubstr("TWO HOLDERS")));
 
-  status.replicas[3]->status.standing.trust = Trust::kLost;
+  status.replicas[3]->status.hard_state.trust = Trust::kLost;
   EXPECT_THAT(first().advice, AllOf(HasSubstr("start an empty replica"), HasSubstr("trust-disks")));
 
   status.replicas[4].reset();
@@ -326,7 +329,7 @@ TEST_F(Diagnosing, ReplicasWhoseStatesDifferAreNamed) {
 
 TEST_F(Diagnosing, TwoLostDisksBesideThreeUnprovenWaitForTheOperator) {
   restart_all(Trust::kUnproven);
-  for (const int lost : {3, 4}) status.replicas[lost]->status.standing.trust = Trust::kLost;
+  for (const int lost : {3, 4}) status.replicas[lost]->status.hard_state.trust = Trust::kLost;
   EXPECT_THAT(first().problem, HasSubstr("old copy on replicas 0, 1, 2"));
   EXPECT_THAT(first().advice, HasSubstr("tidelock trust-disks"));
 
@@ -338,10 +341,10 @@ TEST_F(Diagnosing, TwoLostDisksBesideThreeUnprovenWaitForTheOperator) {
 TEST_F(Diagnosing, ACopyFromBeforeARebuildIsNoReasonToAcceptALoss) {
   restart_all(Trust::kUnproven);
   for (auto& replica : status.replicas) {
-    replica->status.standing.last_normal = {{2}};
-    replica->status.standing.generations[1] = {7, {1}};
+    replica->status.hard_state.last_normal = {{2}};
+    replica->status.hard_state.generations[1] = {7, {1}};
   }
-  status.replicas[1]->status.standing = {.last_normal = {{1}}, .trust = Trust::kUnproven};
+  status.replicas[1]->status.hard_state = {.last_normal = {{1}}, .trust = Trust::kUnproven};
   EXPECT_THAT(first().problem, HasSubstr("answers as replica 1"));
   EXPECT_THAT(first().advice, HasSubstr("no other replica has run on an old copy"));
 
@@ -350,7 +353,7 @@ TEST_F(Diagnosing, ACopyFromBeforeARebuildIsNoReasonToAcceptALoss) {
 }
 
 TEST_F(Diagnosing, ADiskOfAnotherHistoryIsNamedAndAddsNothingToAQuorum) {
-  status.replicas[4]->status = {.standing = {.trust = Trust::kVerified, .origin = {9}},
+  status.replicas[4]->status = {.hard_state = {.trust = Trust::kVerified, .origin = {9}},
                                 .session = {.resumed = {9}}};
   EXPECT_EQ(first().problem, "an accepted loss has parted replica 4 from the rest");
   EXPECT_EQ(status.trust_word(4), "foreign");
@@ -373,9 +376,9 @@ TEST_F(Diagnosing, ADiskOfAnEarlierSetIsNamedAndCallsForNoAcceptedLoss) {
 // The sync point of an abandoned accepted loss is a date, so it is the highest.
 TEST_F(Diagnosing, ADiskOfAnotherHistoryIsTheLastChoiceForABackup) {
   restart_all(Trust::kVerified);
-  status.replicas[0]->status.standing = {.sync_point = {9000}, .origin = {9000}};
+  status.replicas[0]->status.hard_state = {.sync_point = {9000}, .origin = {9000}};
   status.replicas[0]->status.session.resumed = {9000};
-  status.replicas[1]->status.standing.sync_point = {50};
+  status.replicas[1]->status.hard_state.sync_point = {50};
   status.replicas[1]->status.session.resumed = {9500};
   ASSERT_TRUE(status.foreign(0));
   EXPECT_EQ(choose_donor(status), 1);
@@ -384,10 +387,10 @@ TEST_F(Diagnosing, ADiskOfAnotherHistoryIsTheLastChoiceForABackup) {
 TEST_F(Diagnosing, AHaltedReplicaCountsForABackupOnlyWithWhatItHasExecuted) {
   restart_all(Trust::kVerified);
   status.replicas[0]->status = {
-      .standing = {.sync_point = {100}}, .halted = true, .executed = {80}};
-  status.replicas[1]->status.standing.sync_point = {90};
+      .hard_state = {.sync_point = {100}}, .halted = true, .executed = {80}};
+  status.replicas[1]->status.hard_state.sync_point = {90};
   EXPECT_EQ(choose_donor(status), 1);
-  status.replicas[1]->status.standing.sync_point = {70};
+  status.replicas[1]->status.hard_state.sync_point = {70};
   EXPECT_EQ(choose_donor(status), 0);
 }
 
@@ -405,7 +408,7 @@ TEST_F(Diagnosing, ASessionThatTheLogHasLostIsNamedBetweenViewsToo) {
   status.replicas[4]->status.session.number = {9};
   EXPECT_THAT(first().problem, HasSubstr("changing view"));
 
-  status.replicas[4]->status.standing.origin = {9};
+  status.replicas[4]->status.hard_state.origin = {9};
   EXPECT_THAT(first().advice, HasSubstr("RESTART NO SERVER"));
 }
 
@@ -449,14 +452,14 @@ TEST_F(Diagnosing, ReplicasThatHoldAnOrderToAcceptALossAreNamed) {
 // replaced, which runs at another address. Their last session is the more recent.
 TEST_F(Diagnosing, NoReplicaThatVotesIsToBeWiped) {
   for (const int index : {0, 1, 2}) {
-    status.replicas[index]->status.standing.origin = {100};
-    status.replicas[index]->status.standing.last_normal.number = {101};
+    status.replicas[index]->status.hard_state.origin = {100};
+    status.replicas[index]->status.hard_state.last_normal.number = {101};
     status.replicas[index]->status.session = {.number = {101}, .resumed = {110}};
   }
   for (auto& sequencer : status.sequencers)
     sequencer->status.session = status.replicas[0]->status.session;
   for (const int index : {3, 4}) {
-    status.replicas[index]->status.standing.last_normal.number = {20};
+    status.replicas[index]->status.hard_state.last_normal.number = {20};
     status.replicas[index]->status.session = {.number = {2}, .resumed = {120}};
   }
   status.replicas[3]->status.phase = Phase::kLeading;
@@ -483,7 +486,7 @@ TEST_F(Diagnosing, AnElectionNamesThoseItCannotHear) {
 TEST_F(Diagnosing, ADeposedLeaderAndAZombieSequencerDoNotCount) {
   status.replicas[4]->status.phase = Phase::kLeading;
   for (const int index : {2, 3, 4})
-    status.replicas[index]->status.standing.last_normal.number = {2};
+    status.replicas[index]->status.hard_state.last_normal.number = {2};
   status.replicas[4]->status.session.number = {2};
   EXPECT_EQ(status.leader(), 4);
   EXPECT_FALSE(status.serving());
@@ -493,7 +496,7 @@ TEST_F(Diagnosing, ADeposedLeaderAndAZombieSequencerDoNotCount) {
 TEST_F(Diagnosing, AServerWithOtherLimitsIsNamed) {
   config::Config other = config;
   other.limits.max_ttl = 1min;
-  status.replicas[3]->process.charter = charter_of(other);
+  status.replicas[3]->process.config_fingerprint = config_fingerprint_of(other);
   EXPECT_THAT(first().problem, HasSubstr("replica 3 runs with another configuration"));
 }
 

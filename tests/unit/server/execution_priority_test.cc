@@ -35,13 +35,13 @@ constexpr Instant kNow{1h};
 
 TEST(ExecutionPriority, OnlyTheLeaseMachinesThreadsYieldAndTheyComeBack) {
   Sleeper execution("execution");
-  Sleeper journal("journal");
+  Sleeper wal("journal");
   std::optional<ExecutionPriority> priority(std::in_place);
   if (!priority->can_yield()) GTEST_SKIP() << "this process may not raise a priority";
 
   priority->set(true, kNow);
   EXPECT_EQ(execution.policy(), SCHED_IDLE);
-  EXPECT_EQ(journal.policy(), SCHED_OTHER);
+  EXPECT_EQ(wal.policy(), SCHED_OTHER);
   EXPECT_EQ(::sched_getscheduler(0), SCHED_OTHER);
   priority->set(false, kNow);
   EXPECT_EQ(execution.policy(), SCHED_OTHER);

@@ -3,8 +3,8 @@
 
 #include <random>
 
-#include "admin/init.h"
-#include "admin/local_cluster.h"
+#include "admin/founding/init.h"
+#include "admin/local/local_cluster.h"
 #include "seal/client_channel.h"
 #include "server/sequencer/frontend_pool.h"
 #include "support/loopback.h"

@@ -79,7 +79,7 @@ TEST(ReportSizes, TheLargestOfAProxyFits) {
 }
 
 TEST(ReportSizes, TheLargestConfigurationFits) {
-  ConfigReport report{.saved = true, .settled = true, .refusal = nopaxos::ConfigRefusal::kLast};
+  ConfigReport report{.committed = true, .settled = true, .refusal = nopaxos::ConfigRefusal::kLast};
   while (wire::encode(report.config).size() < nopaxos::kMaxConfigBytes) report.config.limits += 'l';
   EXPECT_LE(size_of(report), wire::kMaxMessage);
 }

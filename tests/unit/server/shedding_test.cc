@@ -56,20 +56,20 @@ TEST(Shedding, TheKernelScreensOutJustWhatIsFromStrangers) {
     return datagram.replace(offset, word.size(), word);
   };
   const Bytes urgent = with_counter(seal::kClientVersionTag + 1);
-  const Bytes read_only = with_word(urgent, seal::Watchword::kInMessages, "\xff\xff\xff\xff");
-  const Bytes last = with_word(urgent, seal::Watchword::kInMessages, "word");
+  const Bytes read_only = with_word(urgent, seal::CookieTag::kInMessages, "\xff\xff\xff\xff");
+  const Bytes last = with_word(urgent, seal::CookieTag::kInMessages, "word");
   for (const auto& [in_ids, sheds] : {std::pair{true, false}, {true, true}, {false, false}}) {
-    const seal::Watchword watchword{{'w', 'o', 'r', 'd'}, in_ids};
+    const seal::CookieTag cookie_tag{{'w', 'o', 'r', 'd'}, in_ids};
     std::set<Bytes> strangers{"TL", Bytes(100, 'x'), with_cookie({1}), with_cookie({}) + "x",
                               urgent.substr(0, urgent.size() - 1)};
     std::set<Bytes> clients{with_cookie({}), read_only,
-                            with_word(with_cookie({1}), seal::Watchword::kInHello, "word")};
+                            with_word(with_cookie({1}), seal::CookieTag::kInHello, "word")};
     (in_ids ? strangers : clients).insert(urgent);
     net::UdpSocket socket(net::Address::resolve("127.0.0.1:0"));
-    ASSERT_TRUE(socket.set_filter(filter_that(/*screens=*/true, sheds, watchword)));
+    ASSERT_TRUE(socket.set_filter(filter_that(/*screens=*/true, sheds, cookie_tag)));
     for (const std::set<Bytes>* datagrams : {&strangers, &clients}) {
       for (const Bytes& each : *datagrams) {
-        EXPECT_EQ(is_from_stranger(each, watchword), datagrams == &strangers);
+        EXPECT_EQ(is_from_stranger(each, cookie_tag), datagrams == &strangers);
         socket.send(socket.address(), each);
       }
     }

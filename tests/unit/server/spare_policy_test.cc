@@ -1,8 +1,8 @@
-#include "admin/spare_policy.h"
+#include "admin/members/spare_policy.h"
 
 #include <gtest/gtest.h>
 
-#include "admin/spare.h"
+#include "admin/members/spare.h"
 #include "config/members.h"
 
 namespace tidelock::server {

@@ -14,9 +14,9 @@ class Stalls : public testing::Test {
     for (const Instant end = turn.ended + time; turn.ended < end;) {
       turn.due = turn.ended;
       turn.polled = turn.ended += each;
-      if (disk_works) turn.journal.done = turn.journal.given;
+      if (disk_works) turn.wal.done = turn.wal.given;
       if (machine_works) turn.execution.done = turn.execution.given;
-      ++turn.journal.given;
+      ++turn.wal.given;
       ++turn.execution.given;
       if (const auto fields = stalls.observe(turn)) lines.push_back(*fields);
     }
@@ -46,6 +46,14 @@ TEST_F(Stalls, EachIsBlamedOnItsOwnPartOnly) {
   run(90ms, true, true, /*each=*/90ms);
   run(2s);
   EXPECT_EQ(lines, (std::vector{line(1, 70, 0), line(1, 0, 40), line(90, 0, 0)}));
+}
+
+TEST_F(Stalls, EachSyncThatIsFollowedIsCountedByItsLength) {
+  run(10ms);
+  run(70ms, /*disk_works=*/false);
+  run(1ms);
+  EXPECT_EQ(stalls.syncs().counts, (std::array<std::uint64_t, 5>{9, 0, 0, 0, 1}));
+  EXPECT_EQ(stalls.syncs().total_us, 80'000U);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "admin/succession.h"
+#include "admin/founding/succession.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-// Entries that have left a replica's memory are read back from its journal.
+// Entries that have left a replica's memory are read back from its WAL.
 #include "unit/storage/machine.h"
 
 namespace tidelock::storage {
@@ -16,7 +16,7 @@ class Archive : public testing::Test {
       entries.push_back(entry_at({log.size() + 1}, noise(900, ++seed)));
       log.push_back(entries.back());
     }
-    write_to(machine.journal(), standing_in(1), {keep}, entries);
+    write_to(machine.wal(), hard_state_in(1), {keep}, entries);
     machine.settle();
   }
   void append(std::size_t writes) {
@@ -116,24 +116,25 @@ TEST(ArchiveAfterARestart, HasEveryEntryThroughTruncationsTornWritesAndRecycledS
   Machine machine(1, layout);
   std::mt19937_64 random(1);
   std::vector<LoggedEntry> log;
-  Standing standing = standing_in(1);
+  HardState hard_state = hard_state_in(1);
   Slot snapshot;
   std::size_t left_on_disk = 0;
   std::size_t torn = 0;
   const auto begin_write = [&] {
-    const std::size_t unsaved = log.size() - standing.sync_point.value;
-    const Slot keep{log.size() - (random() % 3 == 0 ? random() % (unsaved + 1) : 0)};
+    const std::size_t uncommitted = log.size() - hard_state.sync_point.value;
+    const Slot keep{log.size() - (random() % 3 == 0 ? random() % (uncommitted + 1) : 0)};
     log.resize(keep.value);
     for (auto count = 1 + random() % 12; count > 0; --count) {
       log.push_back(entry_at({log.size() + 1}, noise(900, random())));
     }
-    standing.sync_point = standing.sync_point + random() % (lead(keep, standing.sync_point) + 1);
-    write_to(machine.journal(), standing, keep, {&log[keep.value], &log.back() + 1});
+    hard_state.sync_point =
+        hard_state.sync_point + random() % (lead(keep, hard_state.sync_point) + 1);
+    write_to(machine.wal(), hard_state, keep, {&log[keep.value], &log.back() + 1});
   };
   for (int run = 0; run < 300; ++run) {
     for (auto writes = 1 + random() % 3; writes > 0; --writes, machine.settle()) begin_write();
-    if (random() % 4 == 0 && snapshot < standing.sync_point) {
-      machine.snapshot(snapshot = standing.sync_point, "state");
+    if (random() % 4 == 0 && snapshot < hard_state.sync_point) {
+      machine.snapshot(snapshot = hard_state.sync_point, "state");
       machine.storage->archive().retain(snapshot, {UINT64_MAX});
     }
     const std::vector before = log;
@@ -148,13 +149,13 @@ TEST(ArchiveAfterARestart, HasEveryEntryThroughTruncationsTornWritesAndRecycledS
       ++torn;
     }
     ASSERT_EQ(machine.last.value, log.size());
-    standing.sync_point = machine.recovered.standing.sync_point;
+    hard_state.sync_point = machine.recovered.hard_state.sync_point;
     for (const nopaxos::ArchivedEntry& entry : machine.recovered.archived) {
-      ASSERT_LE(entry.mark.slot, standing.sync_point);
+      ASSERT_LE(entry.mark.slot, hard_state.sync_point);
       ASSERT_TRUE(entry.mark == log.at(entry.mark.slot.value - 1).prefix.mark);
       ++left_on_disk;
     }
-    machine.journal().trim(snapshot);
+    machine.wal().trim(snapshot);
     machine.settle();
     for (Slot slot = snapshot.next(); slot <= machine.last; ++slot) {
       const LoggedEntry* found = machine.storage->archive().find(slot).logged;

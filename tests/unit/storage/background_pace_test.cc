@@ -12,8 +12,8 @@ class Pace : public testing::Test {
 
   void sync_for(Duration time, Duration each) {
     for (const Instant end = now + time; now < end;) {
-      pace.note_journal_write(1000, now);
-      pace.note_journal_synced(now += each);
+      pace.note_wal_write(1000, now);
+      pace.note_wal_synced(now += each);
     }
   }
   [[nodiscard]] Duration pause(std::size_t bytes = kLargeWrite) const {
@@ -24,13 +24,13 @@ class Pace : public testing::Test {
   Instant now{1h};
 };
 
-TEST_F(Pace, AJournalThatWaitsForASlowSyncIsNotIdle) {
+TEST_F(Pace, AWalThatWaitsForASlowSyncIsNotIdle) {
   EXPECT_EQ(pause(), 0ns);
-  pace.note_journal_write(1000, now);
+  pace.note_wal_write(1000, now);
   now += 30ms;
   EXPECT_EQ(pause(), kUsualPause);
-  EXPECT_EQ(pace.pause(Lane::kJournal, kLargeWrite, now), 0ns);
-  pace.note_journal_synced(now);
+  EXPECT_EQ(pace.pause(Lane::kWal, kLargeWrite, now), 0ns);
+  pace.note_wal_synced(now);
   now += 1ms;
   EXPECT_GE(pause(), kUsualPause);
   now += 1ms;
@@ -49,7 +49,7 @@ TEST_F(Pace, LargeWritesGiveWayOnlyWhileSyncsAreSlowerThanUsual) {
   EXPECT_EQ(pause(), kUsualPause);
 }
 
-TEST_F(Pace, ASnapshotThatAFullJournalNeedsDoesNotGiveWay) {
+TEST_F(Pace, ASnapshotThatAFullWalNeedsDoesNotGiveWay) {
   sync_for(1s, 10ms);
   pace.hurry_snapshots(1e9);
   EXPECT_EQ(pause(), 0ns);

@@ -1,4 +1,4 @@
-// The journal and the snapshots of a large state are compressed, from cluster version 2 on.
+// The WAL and the snapshots of a large state are compressed, from cluster version 2 on.
 #include "storage/frame.h"
 #include "unit/storage/machine.h"
 
@@ -120,21 +120,21 @@ TEST(Compression, AFrameShrinksToAThirdAtMostAndNoiseStaysAsItIs) {
   }
 }
 
-// Returns the space that the same entries take in the journal, once they have all come back.
-std::uint64_t journal_space_at(nopaxos::ClusterVersion version, std::size_t snapshot_size) {
+// Returns the space that the same entries take in the WAL, once they have all come back.
+std::uint64_t wal_space_at(nopaxos::ClusterVersion version, std::size_t snapshot_size) {
   Machine machine(1, scaling_early());
   std::vector<LoggedEntry> log{entry_at({1}, "first")};
   if (version > nopaxos::kVersion1) log[0].entry = nopaxos::ClusterConfig{.version = version};
-  write_to(machine.journal(), standing_in(1), {}, log);
+  write_to(machine.wal(), hard_state_in(1), {}, log);
   machine.snapshot({1}, patchy_state(version, snapshot_size));
   for (std::mt19937_64 random(1); log.size() < 2000; machine.settle()) {
     const std::size_t keep = log.size();
     for (auto count = 1 + random() % (random() % 8 == 0 ? 400 : 5); count > 0; --count) {
       log.push_back(entry_at({log.size() + 1}, noise(300, random()) + Bytes(700, 'x')));
     }
-    write_to(machine.journal(), standing_in(1), {keep}, {&log[keep], &log.back() + 1});
+    write_to(machine.wal(), hard_state_in(1), {keep}, {&log[keep], &log.back() + 1});
   }
-  const std::uint64_t used = machine.journal().space().used;
+  const std::uint64_t used = machine.wal().space().used;
   EXPECT_NE(machine.reboot(), Trust::kLost);
   EXPECT_EQ(machine.last.value, log.size());
   machine.storage->archive().retain({1}, {UINT64_MAX});
@@ -145,10 +145,10 @@ std::uint64_t journal_space_at(nopaxos::ClusterVersion version, std::size_t snap
   return used;
 }
 
-TEST(Compression, OnlyALargeStatesJournalAtVersion2Shrinks) {
-  EXPECT_GT(journal_space_at(nopaxos::kVersion1, 50'000), 2'000'000);
-  EXPECT_GT(journal_space_at(nopaxos::kVersion2, 5000), 2'000'000);
-  EXPECT_LT(journal_space_at(nopaxos::kVersion2, 50'000), 1'200'000);
+TEST(Compression, OnlyALargeStatesWalAtVersion2Shrinks) {
+  EXPECT_GT(wal_space_at(nopaxos::kVersion1, 50'000), 2'000'000);
+  EXPECT_GT(wal_space_at(nopaxos::kVersion2, 5000), 2'000'000);
+  EXPECT_LT(wal_space_at(nopaxos::kVersion2, 50'000), 1'200'000);
 }
 
 }  // namespace

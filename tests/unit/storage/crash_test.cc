@@ -8,7 +8,7 @@
 namespace tidelock::storage {
 namespace {
 
-// The journal after some write.
+// The WAL after some write.
 struct State {
   nopaxos::WriteNumber write;
   nopaxos::View view;  // Different in every write.
@@ -66,7 +66,7 @@ class Workload {
     machine.disk.corrupt();
     if (machine.start() != Trust::kLost) return check_recovered();
     ASSERT_EQ(machine.reboot(), Trust::kLost);
-    const nopaxos::View view = machine.recovered.standing.last_normal;
+    const nopaxos::View view = machine.recovered.hard_state.last_normal;
     if (view != nopaxos::View{}) check_entries(history_.at(view.number.value));
   }
 
@@ -90,7 +90,7 @@ class Workload {
 
   void step() {
     const std::uint64_t choice = below(10);
-    if (choice < 3 && (machine.journal().ready() || choice == 0)) {
+    if (choice < 3 && (machine.wal().ready() || choice == 0)) {
       write();
     } else if (choice == 3 && !machine.snapshots().publishing()) {
       begin_snapshot();
@@ -116,13 +116,13 @@ class Workload {
       }
       state.entries[state.last] = entry;
     }
-    state.write = write_to(machine.journal(), standing_in(history_.size()), keep, entries);
+    state.write = write_to(machine.wal(), hard_state_in(history_.size()), keep, entries);
     most_trust_ = Trust::kVerified;
     possible_.push_back(state);
     history_.push_back(state);
   }
 
-  // Sometimes it is ahead of the journal, like one from a donor.
+  // Sometimes it is ahead of the WAL, like one from a donor.
   void begin_snapshot() {
     const Slot slot = published_ + below(lead(possible_.front().last, published_) + 3);
     machine.snapshots().begin({.mark = {.slot = slot}});
@@ -132,21 +132,21 @@ class Workload {
 
   void poll() {
     machine.storage->poll();
-    while (possible_.size() > 1 && possible_[1].write <= machine.journal().synced()) {
+    while (possible_.size() > 1 && possible_[1].write <= machine.wal().synced()) {
       possible_.pop_front();
       least_trust_ = Trust::kVerified;
     }
     if (const auto snapshot = machine.snapshots().latest()) {
       published_ = snapshot->prefix().mark.slot;
-      machine.journal().trim(published_);
+      machine.wal().trim(published_);
     }
   }
 
   void check_recovered() {
-    const Standing& standing = machine.recovered.standing;
-    ASSERT_GE(standing.trust, least_trust_) << machine.doubt();
-    ASSERT_LE(standing.trust, most_trust_);
-    const auto state = std::ranges::find(possible_, standing.last_normal, &State::view);
+    const HardState& hard_state = machine.recovered.hard_state;
+    ASSERT_GE(hard_state.trust, least_trust_) << machine.doubt();
+    ASSERT_LE(hard_state.trust, most_trust_);
+    const auto state = std::ranges::find(possible_, hard_state.last_normal, &State::view);
     ASSERT_NE(state, possible_.end()) << "a synced write was lost, or a dropped one came back";
     const auto snapshot = machine.snapshots().latest();
     const Slot covered = snapshot ? snapshot->prefix().mark.slot : Slot{};
@@ -157,7 +157,7 @@ class Workload {
     check_entries(*state);
     possible_ = {*state};  // What recovery returned must be durable.
     published_ = covered;
-    least_trust_ = most_trust_ = standing.trust;
+    least_trust_ = most_trust_ = hard_state.trust;
   }
 
   void check_entries(const State& state) {

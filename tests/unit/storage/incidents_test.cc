@@ -4,7 +4,7 @@
 namespace tidelock::storage {
 namespace {
 
-const Standing kLostRun = standing_in(2, Trust::kLost);
+const HardState kLostRun = hard_state_in(2, Trust::kLost);
 
 // Several segments, of which the first are trimmed, and two snapshots.
 class Used : public Machine {
@@ -30,7 +30,7 @@ class Used : public Machine {
     }
   }
   [[nodiscard]] bool is_as_before() {
-    return last == Slot{30} && recovered.standing.promised.number.value == 1 &&
+    return last == Slot{30} && recovered.hard_state.promised.number.value == 1 &&
            snapshots().latest()->prefix().mark.slot == Slot{9};
   }
 };
@@ -106,13 +106,13 @@ TEST(Incidents, ADiskThatWasVerifiedSinceNeverGoesBack) {
     for (const bool unreadable : {false, true}) {
       Used machine;
       machine.start_without(file, offset);
-      machine.append(1, standing_in(2));
+      machine.append(1, hard_state_in(2));
       machine.cut_power();
       if (unreadable) {
         EXPECT_EQ(machine.start_without(machine.segments().back(), kHeaderBytes), Trust::kLost);
       }
       EXPECT_EQ(machine.restart(), Trust::kUnproven);
-      EXPECT_EQ(machine.recovered.standing.promised.number.value, 2);
+      EXPECT_EQ(machine.recovered.hard_state.promised.number.value, 2);
     }
   });
 }
@@ -130,7 +130,7 @@ TEST(Incidents, AnOldCopyThatTheMarkerExposedStaysLost) {
     Used machine;
     const SimulatedDisk::Image old = machine.disk.copy();
     machine.start();
-    machine.append(1, standing_in(2));
+    machine.append(1, hard_state_in(2));
     machine.tamper([&](auto& image) { image = old; });
     machine.start_without(file, offset);
     EXPECT_EQ(machine.reboot(), Trust::kLost);
@@ -145,7 +145,7 @@ TEST(Incidents, NorDoesADiskGoBackOnceItsCopyHasVotedOnThisMachine) {
   SimulatedDisk::Image lost;
   machine.tamper([&](auto& image) { lost = std::exchange(image, twin); });
   machine.start();
-  machine.append(1, standing_in(2));
+  machine.append(1, hard_state_in(2));
   machine.tamper([&](auto& image) { image = lost; });
   for (const std::string& file : machine.disk.files()) {
     if (file.starts_with(kDamagedFile)) machine.disk.fail_reads(file);
@@ -163,7 +163,7 @@ TEST(Incidents, ADiskThatCouldNotReadItsNoteThenIsAtBestUnproven) {
     SimulatedDisk::Image lost;
     machine.tamper([&](auto& image) { lost = std::exchange(image, twin); });
     machine.start();
-    machine.append(1, standing_in(2));
+    machine.append(1, hard_state_in(2));
     machine.tamper([&](auto& image) { image = lost; });
     for (const std::string& file : machine.disk.files()) {
       if (file.starts_with("incident-")) machine.disk.fail_reads(file);
@@ -193,10 +193,10 @@ TEST(Incidents, NoSeriesOfReadErrorsAndCrashesBringsBackAnOlderPromise) {
       }
       machine.start_and_fail_after(random() % 4 == 0 ? random() % 20 : 1000);
       if (!machine.storage) continue;
-      const Standing& found = machine.recovered.standing;
+      const HardState& found = machine.recovered.hard_state;
       ASSERT_TRUE(found.trust == Trust::kLost || found.promised.number.value == promised) << seed;
       machine.disk.fail_after(1000);
-      if (random() % 3 == 0) machine.append(1 + random() % 9, standing_in(++promised));
+      if (random() % 3 == 0) machine.append(1 + random() % 9, hard_state_in(++promised));
     }
   }
 }
@@ -204,7 +204,7 @@ TEST(Incidents, NoSeriesOfReadErrorsAndCrashesBringsBackAnOlderPromise) {
 TEST(Incidents, ADiskThatWasVerifiedSinceNeedsNoLaterNoteToSaySo) {
   Used machine;
   machine.start_without(machine.segments().back());
-  machine.append(1, standing_in(2));
+  machine.append(1, hard_state_in(2));
   machine.cut_power();
   const SimulatedDisk::Image before = machine.disk.copy();
   machine.start_without(machine.segments().back());
@@ -247,18 +247,18 @@ TEST(Incidents, NoOlderLogComesBackThoughACrashLeftOneOfTwoFilesInPlace) {
     Used machine;
     machine.cut_power();
     ASSERT_EQ(machine.start_without(machine.segments()[1]), Trust::kLost);
-    machine.append(9, standing_in(2));
-    const Slot saved = machine.last;
+    machine.append(9, hard_state_in(2));
+    const Slot committed = machine.last;
     machine.cut_power();
     for (const std::string& file : machine.segments()) machine.disk.fail_reads(file);
     machine.start_and_fail_after(writes);
-    older |= machine.reboot() != Trust::kLost && machine.last != saved;
+    older |= machine.reboot() != Trust::kLost && machine.last != committed;
   }
   EXPECT_FALSE(older);
 }
 
-// The journal is one segment, which the lost run trims. A write to that file that is torn, with the
-// old header left, would pass for a torn tail of the old journal.
+// The WAL is one segment, which the lost run trims. A write to that file that is torn, with the old
+// header left, would pass for a torn tail of the old WAL.
 TEST(Incidents, NoOlderLogComesBackThoughThePowerFailsAsALostRunReusesAFile) {
   Machine machine;
   machine.append(2);
@@ -280,15 +280,15 @@ TEST(Incidents, ADiskThatIsVerifiedReusesItsEarlierSegments) {
   const std::string oldest = machine.segments().front();
   const Bytes before = machine.disk.copy().at(oldest);
   ASSERT_EQ(machine.start_without(machine.segments().back()), Trust::kLost);
-  const auto go_on = [&](const Standing& standing) {
+  const auto go_on = [&](const HardState& hard_state) {
     for (int round = 0; round < 10; ++round) {
-      machine.append(20, standing);
+      machine.append(20, hard_state);
       machine.snapshot(machine.last, "state");
     }
   };
   go_on(kLostRun);
   EXPECT_TRUE(machine.disk.copy().at(oldest) == before);
-  go_on(standing_in(2));
+  go_on(hard_state_in(2));
   EXPECT_FALSE(machine.disk.copy().at(oldest) == before);
 }
 
@@ -297,7 +297,7 @@ TEST(Incidents, NoSeriesOfFaultsBringsBackAnOlderLog) {
   for (std::uint64_t seed = 0; seed < 1500; ++seed) {
     Used machine(seed);
     const Entropy random = seeded(seed);
-    Standing saved = standing_in(1);
+    HardState committed = hard_state_in(1);
     Slot end = machine.last;
     for (int step = 0; step < 12; ++step) {
       random() % 4 == 0 ? machine.crash() : machine.cut_power();
@@ -307,16 +307,17 @@ TEST(Incidents, NoSeriesOfFaultsBringsBackAnOlderLog) {
       }
       machine.start_and_fail_after(random() % 2 == 0 ? random() % 30 : 1000);
       if (!machine.storage) continue;
-      const Standing& found = machine.recovered.standing;
+      const HardState& found = machine.recovered.hard_state;
       if (found.trust != Trust::kLost) {
-        ASSERT_EQ(std::pair(found.promised, machine.last), std::pair(saved.promised, end)) << seed;
+        ASSERT_EQ(std::pair(found.promised, machine.last), std::pair(committed.promised, end))
+            << seed;
       }
       machine.disk.fail_after(1000);
       const bool votes = random() % 3 == 0;
       if (!votes && found.trust != Trust::kLost) continue;
       if (random() % 3 == 0) machine.snapshot(machine.last = machine.last + 1, "fetched");
-      if (votes) saved = standing_in(saved.promised.number.value + 1);
-      machine.append(random() % 30 + (votes ? 1 : 0), votes ? saved : kLostRun);
+      if (votes) committed = hard_state_in(committed.promised.number.value + 1);
+      machine.append(random() % 30 + (votes ? 1 : 0), votes ? committed : kLostRun);
       if (!votes) continue;
       end = machine.last;
       if (random() % 2 == 0) machine.tamper(delete_set_aside_files);  // As the log advises.

@@ -14,9 +14,9 @@
 
 namespace tidelock::storage {
 
+using nopaxos::HardState;
 using nopaxos::LoggedEntry;
 using nopaxos::Slot;
-using nopaxos::Standing;
 using nopaxos::Trust;
 using testing::HasSubstr;
 
@@ -32,7 +32,7 @@ inline Entropy seeded(std::uint64_t seed) {
   return [random = std::make_shared<std::mt19937_64>(seed)] { return (*random)(); };
 }
 
-inline Standing standing_in(std::uint64_t view, Trust trust = Trust::kVerified) {
+inline HardState hard_state_in(std::uint64_t view, Trust trust = Trust::kVerified) {
   return {.promised = {.number = {view}}, .last_normal = {.number = {view}}, .trust = trust};
 }
 
@@ -41,11 +41,11 @@ inline LoggedEntry entry_at(Slot slot, Bytes batch) {
   return {{.mark = {slot, digest}}, nopaxos::Stamped{std::move(batch)}};
 }
 
-inline nopaxos::WriteNumber write_to(nopaxos::Journal& journal, const Standing& standing, Slot keep,
+inline nopaxos::WriteNumber write_to(nopaxos::Wal& wal, const HardState& hard_state, Slot keep,
                                      const std::vector<LoggedEntry>& entries) {
   std::vector<const LoggedEntry*> pointers;
   for (const LoggedEntry& entry : entries) pointers.push_back(&entry);
-  return journal.write(standing, keep, pointers);
+  return wal.write(hard_state, keep, pointers);
 }
 
 inline Bytes noise(std::size_t size, std::uint64_t seed) {
@@ -67,7 +67,7 @@ class Machine {
     storage.emplace(disk, kOwner, entropy_, layout_);
     recovered = storage->take_recovered();
     last = recovered.entries.empty() ? Slot{} : recovered.entries.back().prefix.mark.slot;
-    return recovered.standing.trust;
+    return recovered.hard_state.trust;
   }
   void crash() {
     storage.reset();
@@ -81,15 +81,16 @@ class Machine {
   Trust reboot() { return cut_power(), start(); }
 
   // Begins a write of `count` more entries of nearly a thousand bytes.
-  nopaxos::WriteNumber begin_append(std::size_t count, const Standing& standing = standing_in(1)) {
+  nopaxos::WriteNumber begin_append(std::size_t count,
+                                    const HardState& hard_state = hard_state_in(1)) {
     std::vector<LoggedEntry> entries;
     const Slot keep = last;
     while (entries.size() < count) entries.push_back(entry_at(++last, noise(970, entropy_())));
-    return write_to(journal(), standing, keep, entries);
+    return write_to(wal(), hard_state, keep, entries);
   }
-  void append(std::size_t writes, const Standing& standing = standing_in(1)) {
+  void append(std::size_t writes, const HardState& hard_state = hard_state_in(1)) {
     for (; writes > 0; --writes) {
-      begin_append(1, standing);
+      begin_append(1, hard_state);
       settle();
     }
   }
@@ -98,7 +99,7 @@ class Machine {
     snapshots().append(contents);
     snapshots().publish();
     settle();
-    journal().trim(slot);
+    wal().trim(slot);
   }
   void settle() {
     do {
@@ -107,7 +108,7 @@ class Machine {
     } while (!disk.busy_lanes().empty());
   }
 
-  // The journal's files, oldest segment first.
+  // The WAL's files, oldest segment first.
   std::vector<std::string> segments() {
     std::vector<std::string> files;
     for (const auto& found : take_inventory(disk, kOwner).segments.found) {
@@ -126,7 +127,7 @@ class Machine {
     tamper([&](auto& image) { image.at(file).at(offset) ^= 1; });
   }
 
-  nopaxos::Journal& journal() { return storage->journal(); }
+  nopaxos::Wal& wal() { return storage->wal(); }
   nopaxos::SnapshotStore& snapshots() { return storage->snapshots(); }
   [[nodiscard]] std::string doubt() const { return storage->doubt(); }
 

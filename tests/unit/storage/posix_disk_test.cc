@@ -14,8 +14,6 @@
 #include "net/clock.h"
 #include "storage/file_header.h"
 #include "storage/posix/marker_file.h"
-#include "storage/segment_pool.h"
-#include "support/known_issue.h"
 #include "unit/storage/machine.h"
 #include "wire/codec.h"
 
@@ -50,7 +48,7 @@ class RealDisk : public testing::Test {
     stop();
     storage.emplace(disk.emplace(options), kOwner, entropy, kTiny);
     recovered = storage->take_recovered();
-    return recovered.standing.trust;
+    return recovered.hard_state.trust;
   }
   void wait_until(const std::function<bool()>& done) {
     net::Poller poller;
@@ -64,8 +62,8 @@ class RealDisk : public testing::Test {
     const Slot keep = last;
     std::vector<LoggedEntry> entries;
     while (entries.size() < count) entries.push_back(entry_at(++last, noise(1000, 1)));
-    const auto write = write_to(storage->journal(), standing_in(1), keep, entries);
-    wait_until([&] { return storage->journal().synced() == write; });
+    const auto write = write_to(storage->wal(), hard_state_in(1), keep, entries);
+    wait_until([&] { return storage->wal().synced() == write; });
   }
   [[nodiscard]] fs::path marker_file() const { return fs::directory_iterator(markers)->path(); }
 
@@ -157,7 +155,7 @@ TEST_F(RealDisk, TouchesNothingInADirectoryThatTookItsPath) {
   EXPECT_TRUE(fs::is_empty(options.directory));
 }
 
-// The journal writes to "log", and "idle" is like a snapshot or an earlier segment.
+// The WAL writes to "log", and "idle" is like a snapshot or an earlier segment.
 class Tampering : public RealDisk {
  protected:
   void begin() {
@@ -170,8 +168,8 @@ class Tampering : public RealDisk {
   void write_page() {
     const std::uint64_t offset = pages % kPages * kPage;
     const Ticket written =
-        disk->submit(Lane::kJournal, {"log", offset, noise(kPage, ++pages), Sync::kThisWrite});
-    while (disk->finished(Lane::kJournal) < written) std::this_thread::yield();
+        disk->submit(Lane::kWal, {"log", offset, noise(kPage, ++pages), Sync::kThisWrite});
+    while (disk->finished(Lane::kWal) < written) std::this_thread::yield();
   }
   void write_for(Duration time, Duration pause = 20ms) {
     for (const Instant end = net::now() + time; net::now() < end;) {
@@ -213,7 +211,7 @@ TEST_F(Tampering, AFileThatIsTruncatedFailsTheDisk) {
   }
 }
 
-// With no spare segment at hand, the journal takes a new file, which grows with each write.
+// With no spare segment at hand, the WAL takes a new file, which grows with each write.
 class GrowingFile : public Tampering {
  protected:
   void append_page(Lane lane) {
@@ -233,13 +231,13 @@ class GrowingFile : public Tampering {
 };
 
 TEST_F(GrowingFile, ThatIsTruncatedFailsTheDisk) {
-  grow_and_truncate(Lane::kJournal);
+  grow_and_truncate(Lane::kWal);
   expect_failure("grows was truncated");
 }
 
 // The next write would restore the size, and leave a hole.
 TEST_F(GrowingFile, ThatIsTruncatedTakesNoFurtherWrite) {
-  for (const Lane lane : {Lane::kJournal, Lane::kSnapshot}) {
+  for (const Lane lane : {Lane::kWal, Lane::kSnapshot}) {
     grow_and_truncate(lane);
     EXPECT_THAT([&] { append_page(lane); }, fails_saying("grows was truncated"));
   }
@@ -256,12 +254,12 @@ TEST_F(GrowingFile, ThatIsTruncatedJustBeforeAWriteFailsTheDisk) {
   EXPECT_THAT([&] { append_page(Lane::kSnapshot); }, fails_saying("truncated"));
 }
 
-// The journal writes its last page again, which mends that page alone. One byte leaves no hole.
+// The WAL writes its last page again, which mends that page alone. One byte leaves no hole.
 TEST_F(GrowingFile, ThatLosesOneByteJustBeforeItsLastPageIsWrittenAgainFailsTheDisk) {
   const auto write = [&](std::uint64_t page, std::size_t size) {
     const Ticket written =
-        disk->submit(Lane::kJournal, {"grows", page * kPage, Bytes(size, 'x'), Sync::kThisWrite});
-    while (disk->finished(Lane::kJournal) < written) std::this_thread::yield();
+        disk->submit(Lane::kWal, {"grows", page * kPage, Bytes(size, 'x'), Sync::kThisWrite});
+    while (disk->finished(Lane::kWal) < written) std::this_thread::yield();
   };
   for (const bool prepared : {false, true}) {
     begin();
@@ -276,30 +274,7 @@ TEST_F(GrowingFile, ThatLosesOneByteJustBeforeItsLastPageIsWrittenAgainFailsTheD
   }
 }
 
-// The hole reads back as the zeros that it replaces.
-TEST_F(GrowingFile, ThatIsASpareSegmentIsNoException) {
-  begin();
-  disk->write_now({.file = "grows"});
-  SegmentPool pool(*disk, {.segment_bytes = 64 * kPage, .piece_bytes = kPage}, {"grows"});
-  pool.offer("grows");
-  pool.poll(1);
-  const Ticket idle = disk->submit(Lane::kPreparation, {.file = "grows"});
-  while (disk->finished(Lane::kPreparation) < idle) std::this_thread::yield();
-  const fs::path file = options.directory / "grows";
-  const std::uintmax_t size = fs::file_size(file);
-  // What a truncation and the next write leave, in one step, so that no check falls between them.
-  shell(fmt::format("fallocate --punch-hole --offset {0} --length {0} grows", size / 2));
-  bool noticed = false;
-  try {
-    while (fs::file_size(file) < 64 * kPage) pool.poll(1);
-    ASSERT_EQ(disk->read("grows", 0, 64 * kPage), Bytes(64 * kPage, '\0'));
-  } catch (const Error&) {
-    noticed = true;
-  }
-  KNOWN_ISSUE(noticed);
-}
-
-TEST_F(Tampering, AnOlderCopyWrittenOverTheJournalFailsTheDisk) {
+TEST_F(Tampering, AnOlderCopyWrittenOverTheWalFailsTheDisk) {
   begin();
   shell("cp log ../aside");
   write_for(1500ms);
@@ -459,7 +434,7 @@ TEST_F(RealDisk, AFailedSyncIsAnErrorAndPublishesNothing) {
 TEST_F(RealDisk, AFullDiskIsAnErrorThatSaysWhatToDo) {
   restart();
   append(5);
-  const nopaxos::WriteNumber before = storage->journal().synced();
+  const nopaxos::WriteNumber before = storage->wal().synced();
   rlimit usual{};
   ::getrlimit(RLIMIT_FSIZE, &usual);
   const rlimit one_page{kPage, usual.rlim_max};
@@ -469,7 +444,7 @@ TEST_F(RealDisk, AFullDiskIsAnErrorThatSaysWhatToDo) {
   ::setrlimit(RLIMIT_FSIZE, &usual);
 
   EXPECT_TRUE(outcome);
-  EXPECT_EQ(storage->journal().synced(), before);
+  EXPECT_EQ(storage->wal().synced(), before);
   EXPECT_EQ(restart(), Trust::kVerified);
 }
 

@@ -18,8 +18,8 @@ class Chained : public Machine {
           log.empty() ? nopaxos::Prefix{.birth = {1}} : log.back().prefix;
       log.push_back({before.extended_by(entry), entry});
     }
-    standing = standing_in(++views_);
-    write_to(journal(), standing, {keep},
+    hard_state = hard_state_in(++views_);
+    write_to(wal(), hard_state, {keep},
              {log.begin() + static_cast<std::ptrdiff_t>(keep), log.end()});
     settle();
   }
@@ -36,12 +36,12 @@ class Chained : public Machine {
       return one.prefix.mark == other.prefix.mark && one.entry == other.entry;
     };
     return std::ranges::equal(recovered.entries, log, is_same) &&
-           recovered.standing.promised == standing.promised &&
-           recovered.standing.last_normal == standing.last_normal;
+           recovered.hard_state.promised == hard_state.promised &&
+           recovered.hard_state.last_normal == hard_state.last_normal;
   }
 
   std::vector<LoggedEntry> log;
-  Standing standing;
+  HardState hard_state;
 
  private:
   std::uint64_t views_ = 0;
@@ -171,13 +171,13 @@ TEST(Repair, TheHeaderOfASegmentThatTheLogStillNeedsTakesNoPeer) {
     machine.snapshots().append("state");
     machine.snapshots().publish();
     machine.settle();
-    machine.journal().trim({machine.log.size()});
+    machine.wal().trim({machine.log.size()});
   }
   ASSERT_EQ(alarms, 1);
   ASSERT_EQ(machine.restart(), Trust::kLost);
   ASSERT_TRUE(mend(machine));
   EXPECT_EQ(machine.restart(), Trust::kVerified);
-  EXPECT_EQ(machine.recovered.standing.promised, machine.standing.promised);
+  EXPECT_EQ(machine.recovered.hard_state.promised, machine.hard_state.promised);
 }
 
 TEST(Repair, AStopAtAnyWriteLeavesTheDiskMendedOrReadyToBe) {

@@ -90,7 +90,7 @@ TEST(Snapshots, APieceThatRotsLaterIsNeverServed) {
   EXPECT_EQ(machine.snapshots().latest()->read(4000, 1000), std::nullopt);
 }
 
-TEST(Snapshots, EntriesThatOneSupersededAreNotTakenForSavedOnceItIsGone) {
+TEST(Snapshots, EntriesThatOneSupersededAreNotTakenForCommittedOnceItIsGone) {
   using Image = SimulatedDisk::Image;
   const std::string fetched = "snapshot-000";
   Image before_fetching;
@@ -109,7 +109,7 @@ TEST(Snapshots, EntriesThatOneSupersededAreNotTakenForSavedOnceItIsGone) {
       machine.snapshot({2}, "its own");
       before_fetching = machine.disk.copy();
       machine.snapshot({3}, noise(10'000, 1));
-      Standing after_fetching = standing_in(2);
+      HardState after_fetching = hard_state_in(2);
       after_fetching.sync_point = {3};
       machine.append(1, after_fetching);
       if (restarts_first) machine.restart();
@@ -117,11 +117,11 @@ TEST(Snapshots, EntriesThatOneSupersededAreNotTakenForSavedOnceItIsGone) {
 
       for (int start = 0; start < 2; ++start) {
         EXPECT_EQ(machine.restart(), Trust::kLost);
-        EXPECT_EQ(machine.recovered.standing.sync_point, Slot{});
-        EXPECT_EQ(machine.recovered.standing.last_normal, nopaxos::View{});
+        EXPECT_EQ(machine.recovered.hard_state.sync_point, Slot{});
+        EXPECT_EQ(machine.recovered.hard_state.last_normal, nopaxos::View{});
         EXPECT_EQ(machine.last, Slot{4}) << "the entries may be the only copy";
       }
-      machine.append(1, standing_in(3));
+      machine.append(1, hard_state_in(3));
       EXPECT_EQ(machine.restart(), Trust::kVerified);
     }
   }
@@ -155,25 +155,25 @@ TEST(Snapshots, APrefetchThatFailsGivesNoBytes) {
   EXPECT_EQ(machine.snapshots().latest()->read(0, 10), std::nullopt);
 }
 
-TEST(Snapshots, ALargeOneTakesLargerWritesAndRaisesTheJournalsBound) {
+TEST(Snapshots, ALargeOneTakesLargerWritesAndRaisesTheWalsBound) {
   Layout layout = kTiny;
   layout.usual_snapshot_bytes = 25'000;
   layout.max_scaled_segments = 5 * layout.max_segments;
   Machine machine(1, layout);
-  const std::uint64_t usual = machine.journal().space().bound;
+  const std::uint64_t usual = machine.wal().space().bound;
   const auto writes_for = [&](std::size_t size) {
     const Ticket before = machine.disk.finished(Lane::kSnapshot);
     machine.snapshot({7}, noise(size, 1));
     return lead(machine.disk.finished(Lane::kSnapshot), before);
   };
   const std::uint64_t writes = writes_for(25'000);
-  EXPECT_EQ(machine.journal().space().bound, usual);
+  EXPECT_EQ(machine.wal().space().bound, usual);
   writes_for(100'000);
-  EXPECT_EQ(machine.journal().space().bound, 4 * usual);
+  EXPECT_EQ(machine.wal().space().bound, 4 * usual);
   EXPECT_EQ(writes_for(100'000), writes);
 
   writes_for(1'000'000);
-  EXPECT_EQ(machine.journal().space().bound, 5 * usual);
+  EXPECT_EQ(machine.wal().space().bound, 5 * usual);
   machine.reboot();
   EXPECT_EQ(all_of(*machine.snapshots().latest()), noise(1'000'000, 1));
 }

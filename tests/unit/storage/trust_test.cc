@@ -32,17 +32,17 @@ TEST(Trust, CopiesBesideTheFilesAreNeitherReadNorReused) {
   }
 }
 
-TEST(Trust, AMarkerTellsOfNoHistoryThatHasSavedNoSession) {
+TEST(Trust, AMarkerTellsOfNoHistoryThatHasCommittedNoSession) {
   Machine machine;
   machine.append(1);
-  const auto write_with_sync_point = [&](Slot saved) {
+  const auto write_with_sync_point = [&](Slot committed) {
     LoggedEntry entry = entry_at(machine.last.next(), "batch");
     entry.prefix.origin = {1};
     entry.prefix.birth = {7};
     entry.prefix.session = {.number = {9}, .opened_at = {2}, .resumed = {50}};
-    Standing standing = standing_in(1);
-    standing.sync_point = saved;
-    write_to(machine.storage->journal(), standing, machine.last, {entry});
+    HardState hard_state = hard_state_in(1);
+    hard_state.sync_point = committed;
+    write_to(machine.storage->wal(), hard_state, machine.last, {entry});
     ++machine.last;
     machine.disk.finish_all();
     machine.storage->poll();
@@ -94,13 +94,13 @@ TEST(Trust, AMarkerThatHasMissedARunProvesNothing) {
   const std::optional<Marker> usual = machine.disk.marker();
   machine.disk.set_marker(std::nullopt);
   ASSERT_EQ(machine.start(), Trust::kUnproven);
-  machine.append(1, standing_in(2));
+  machine.append(1, hard_state_in(2));
   machine.crash();
 
   machine.disk.set_marker(usual);
   EXPECT_EQ(machine.start(), Trust::kUnproven);
   EXPECT_THAT(machine.doubt(), HasSubstr("without this marker"));
-  machine.append(1, standing_in(3));
+  machine.append(1, hard_state_in(3));
   EXPECT_EQ(machine.restart(), Trust::kVerified);
 }
 
@@ -110,7 +110,7 @@ TEST(Trust, AMarkerThatTheDiskHasLeftFarBehindDoesNotCondemnIt) {
     machine.append(1);
     const std::optional<Marker> usual = machine.disk.marker();
     ASSERT_EQ(machine.reboot(), Trust::kUnproven);
-    Standing later = standing_in(2);
+    HardState later = hard_state_in(2);
     if (!same_disk) later.generation = {7};
     machine.append(20, later);
     machine.snapshot({20}, "state");
@@ -154,7 +154,7 @@ TEST(Trust, AStartOnAnotherDirectoryCostsTheRightOneNothing) {
       if (rebooted) machine.cut_power();
 
       machine.tamper([&](auto& image) { image = wrong; });
-      machine.append(1, standing_in(2, machine.start()));
+      machine.append(1, hard_state_in(2, machine.start()));
       machine.tamper([&](auto& image) { image = right; });
 
       EXPECT_EQ(machine.start(), rebooted ? Trust::kUnproven : Trust::kVerified) << machine.doubt();
@@ -169,7 +169,7 @@ TEST(Trust, OnceAnotherDirectoryIsVerifiedTheFirstOneIsLost) {
   const SimulatedDisk::Image first = machine.disk.copy();
   machine.tamper([](auto& image) { image.clear(); });
   ASSERT_EQ(machine.start(), Trust::kLost);
-  machine.append(1, standing_in(2, Trust::kVerified));
+  machine.append(1, hard_state_in(2, Trust::kVerified));
 
   machine.tamper([&](auto& image) { image = first; });
   EXPECT_EQ(machine.start(), Trust::kLost);
@@ -204,7 +204,7 @@ TEST(Trust, FilesThatRecoveryCannotUseAreKeptAsTheyWere) {
 
     ASSERT_EQ(machine.start(), Trust::kLost);
     EXPECT_THAT(machine.doubt(), HasSubstr("damaged-*"));
-    machine.append(40, standing_in(2, Trust::kLost));
+    machine.append(40, hard_state_in(2, Trust::kLost));
     machine.snapshot(machine.last, noise(10'000, 2));
     for (const std::string& file : {victim, newest}) {
       EXPECT_THAT(machine.disk.copy(), testing::Contains(testing::Pair(
@@ -219,7 +219,7 @@ TEST(Trust, APowerCutLeavesTheDiskUnprovenUntilItIsVerified) {
   EXPECT_EQ(machine.reboot(), Trust::kUnproven);
   EXPECT_THAT(machine.doubt(), HasSubstr("no marker"));
   EXPECT_EQ(machine.restart(), Trust::kUnproven);
-  machine.append(1, standing_in(2, Trust::kVerified));
+  machine.append(1, hard_state_in(2, Trust::kVerified));
   EXPECT_EQ(machine.restart(), Trust::kVerified);
 }
 
@@ -230,9 +230,9 @@ TEST(Trust, AnEmptyDirectoryIsLostUntilItIsVerified) {
   EXPECT_EQ(machine.start(), Trust::kLost);
   EXPECT_THAT(machine.doubt(), HasSubstr("empty"));
 
-  machine.append(1, standing_in(2, Trust::kUnproven));
+  machine.append(1, hard_state_in(2, Trust::kUnproven));
   EXPECT_EQ(machine.reboot(), Trust::kLost);
-  machine.append(1, standing_in(3, Trust::kVerified));
+  machine.append(1, hard_state_in(3, Trust::kVerified));
   EXPECT_EQ(machine.restart(), Trust::kVerified);
 }
 
@@ -262,7 +262,7 @@ TEST(Trust, ACopyFromAnotherRunIsLostEvenIfItHasMoreWrites) {
   machine.cut_power();
   machine.disk.restore(fork);
   machine.start();
-  machine.append(1, standing_in(2));
+  machine.append(1, hard_state_in(2));
   machine.tamper([&](auto& image) { image = longer; });
   EXPECT_EQ(machine.start(), Trust::kLost);
 }
@@ -279,10 +279,10 @@ TEST(Trust, DamageToTheLastWriteIsCorruptionOnlyIfTheMarkerSaysThatItWasSynced) 
   }
 }
 
-TEST(Trust, DamageToAnyEarlierByteOfTheJournalIsCorruptionEvenWithoutAMarker) {
+TEST(Trust, DamageToAnyEarlierByteOfTheWalIsCorruptionEvenWithoutAMarker) {
   Machine original;
   original.append(9);
-  write_to(original.journal(), standing_in(1), original.last, {});
+  write_to(original.wal(), hard_state_in(1), original.last, {});
   original.settle();
   constexpr std::size_t kLastFrameAndPadding = 76;
   for (const std::string& file : original.segments()) {
@@ -304,7 +304,7 @@ TEST(Trust, WhatCameBeforeTheDamageIsKeptAndTheDamageIsForgottenOnceVerified) {
   EXPECT_THAT(machine.doubt(), HasSubstr("corrupt"));
   EXPECT_EQ(machine.last, Slot{2});
 
-  machine.append(1, standing_in(2));
+  machine.append(1, hard_state_in(2));
   EXPECT_EQ(machine.restart(), Trust::kVerified);
   EXPECT_EQ(machine.last, Slot{3});
 }
@@ -329,7 +329,7 @@ TEST(Trust, ASegmentFromAnotherHistoryIsLost) {
   EXPECT_EQ(machine.reboot(), Trust::kLost);
 }
 
-TEST(Trust, WithoutItsSnapshotATrimmedJournalKeepsOnlyItsPromise) {
+TEST(Trust, WithoutItsSnapshotATrimmedWalKeepsOnlyItsPromise) {
   for (const bool deleted : {true, false}) {
     Machine machine;
     machine.append(20);
@@ -340,7 +340,7 @@ TEST(Trust, WithoutItsSnapshotATrimmedJournalKeepsOnlyItsPromise) {
 
     EXPECT_EQ(machine.start(), Trust::kLost);
     EXPECT_THAT(machine.doubt(), HasSubstr("snapshot"));
-    EXPECT_EQ(machine.recovered.standing, Standing{.promised = standing_in(1).promised});
+    EXPECT_EQ(machine.recovered.hard_state, HardState{.promised = hard_state_in(1).promised});
     EXPECT_TRUE(machine.recovered.entries.empty());
     EXPECT_EQ(machine.snapshots().latest(), nullptr);
   }

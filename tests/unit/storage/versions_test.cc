@@ -11,7 +11,7 @@ constexpr Owner kEditedOwner{
 
 void begin_to_finalize(Machine& machine) {
   const Slot keep = machine.last;
-  write_to(machine.journal(), standing_in(1), keep, {{{.mark = {++machine.last}}, kFinalized}});
+  write_to(machine.wal(), hard_state_in(1), keep, {{{.mark = {++machine.last}}, kFinalized}});
 }
 
 nopaxos::ClusterVersion version_on_disk(Machine& machine) {
@@ -59,7 +59,7 @@ TEST(DiskVersions, OtherLimitsInTheFileAreRefusedOnlyWhileStateOfVersion1IsNeede
   machine.snapshot(machine.last, snapshot);
   machine.crash();
   EXPECT_THROW(Storage(machine.disk, {{0xED}, kOwner.replica}, seeded(1), kTiny), Error);
-  EXPECT_EQ(Storage(machine.disk, kEditedOwner, seeded(1), kTiny).take_recovered().standing.trust,
+  EXPECT_EQ(Storage(machine.disk, kEditedOwner, seeded(1), kTiny).take_recovered().hard_state.trust,
             Trust::kVerified);
 }
 

@@ -3,6 +3,7 @@
 // usage: runner record CONFIG HISTORY_FOLDER AUTHOR SEED
 //
 //	runner keep CONFIG HISTORY_FOLDER AUTHOR SEED
+//	runner swap CONFIG HISTORY_FOLDER AUTHOR SEED
 //	runner work CONFIG STEPS_FILE NAME SECONDS
 //	runner fenced CONFIG STEPS_FILE NAME SECONDS
 package main
@@ -46,13 +47,9 @@ func (h *history) end() {
 	}
 }
 
-func record(config, folder, author, seed string) {
-	stop, h := begin(folder, author, seed)
-	hasty, patient := h.witness(config, 10*time.Millisecond), h.witness(config, 5*time.Second)
-
+func repeat(stop context.Context, turns ...func()) {
 	var running sync.WaitGroup
-	for _, turn := range []func(){hasty.contend, hasty.contend, patient.contend, patient.contend, patient.probe,
-		func() { patient.guard(stop) }} {
+	for _, turn := range turns {
 		running.Add(1)
 		go func(turn func()) {
 			defer running.Done()
@@ -62,6 +59,12 @@ func record(config, folder, author, seed string) {
 		}(turn)
 	}
 	running.Wait()
+}
+
+func record(config, folder, author, seed string) {
+	stop, h := begin(folder, author, seed)
+	hasty, patient := h.witness(config, 10*time.Millisecond), h.witness(config, 5*time.Second)
+	repeat(stop, hasty.contend, hasty.contend, patient.contend, patient.contend, patient.probe, func() { patient.guard(stop) })
 	hasty.client.Close()
 	patient.client.Close()
 	h.end()
@@ -100,6 +103,6 @@ func fenced(config, stepsFile, name, seconds string) {
 }
 
 func main() {
-	modes := map[string]func(a, b, c, d string){"record": record, "keep": keep, "work": work, "fenced": fenced}
+	modes := map[string]func(a, b, c, d string){"record": record, "keep": keep, "swap": swap, "work": work, "fenced": fenced}
 	modes[os.Args[1]](os.Args[2], os.Args[3], os.Args[4], os.Args[5])
 }

@@ -124,7 +124,7 @@ func (w witness) acquire(c claim, wait time.Duration, ticket *tidelock.Handle) c
 	return c
 }
 
-func (w witness) believed(c claim, since, until tidelock.Instant) {
+func (w witness) wasValid(c claim, since, until tidelock.Instant) {
 	if since < until {
 		w.add(event{"op": "belief", "name": c.name, "client": w.label, "token": c.lease.Token(),
 			"limit": c.options.Limit, "sent": since, "ended": until})
@@ -173,7 +173,7 @@ func (w witness) use(c claim) (heir claim) {
 	if now := tidelock.Now(); ending > 0 && now < until {
 		until = now
 	}
-	w.believed(c, since, until)
+	w.wasValid(c, since, until)
 	switch {
 	case ending == 0: // As a holder that dies believing.
 		c.lease.Detach()
@@ -202,7 +202,7 @@ func (w witness) guard(stop context.Context) {
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
-	w.believed(c, since, until)
+	w.wasValid(c, since, until)
 	time.Sleep(50 * time.Millisecond)
 }
 

@@ -1,0 +1,111 @@
+#include "admin/recovery/download.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "net/clock.h"
+#include "nopaxos/asks.h"
+#include "nopaxos/snapshots/snapshot_donor.h"
+
+namespace tidelock::server {
+namespace {
+
+using nopaxos::kChunkBytes;
+
+constexpr Duration kAskEvery = 20ms;
+constexpr Duration kCheckEvery = 1s;
+constexpr Duration kLongestSilence = 10s;
+constexpr Duration kLongestSnapshot = 5min;
+constexpr std::size_t kChunksAtOnce = 128;
+constexpr std::size_t kTakenAtOnce = 1 << 20;
+
+}  // namespace
+
+Download::Download(const config::Config& config, std::uint8_t donor, nopaxos::Slot at_least)
+    : donor_(nopaxos::replica_node(donor)),
+      at_least_(at_least),
+      settings_(config.protocol),
+      port_(config, seal::KeyringWatch(config.cluster_key)),
+      heard_at_(net::now()) {
+  port_.socket().enlarge_buffers();
+  poller_.watch(port_.socket().fd());
+}
+
+std::optional<nopaxos::Slot> Download::await_snapshot(const OnProgress& on_progress,
+                                                      absl::FunctionRef<bool()> is_hopeless) {
+  const std::string work = fmt::format("replica {} is taking a snapshot", donor_.index);
+  const Instant give_up_at = net::now() + kLongestSnapshot;
+  for (Instant ask_at = net::now(), check_at = ask_at + kCheckEvery; !offer_;) {
+    if (net::now() >= check_at) {
+      if (is_hopeless()) return std::nullopt;
+      check_at = net::now() + kCheckEvery;
+    }
+    if (ask_at > give_up_at) throw Error("replica {} has no snapshot to give", donor_.index);
+    if (net::now() >= ask_at) {
+      port_.send(donor_, {.body = BeginBackup{at_least_}});
+      ask_at = net::now() + kAskEvery;
+    }
+    listen(ask_at, [&](OrderNumber, const BackupReport& report) {
+      heard_at_ = net::now();
+      if (report.offer) offer_ = report.offer;
+    });
+    on_progress(work, 0, 0);
+  }
+  return offer_->prefix.mark.slot;
+}
+
+void Download::copy(std::uint64_t bytes_per_second, const OnProgress& on_progress,
+                    absl::FunctionRef<void(ByteView)> take) {
+  std::size_t taken = 0;
+  Bytes window;  // What follows those bytes, with gaps.
+  std::vector<bool> have(offer_->size / kChunkBytes + 1);
+  settings_.catch_up_bytes_per_second = bytes_per_second;
+  settings_.fetch_window = kChunksAtOnce;
+  nopaxos::Asks asks(settings_);
+  nopaxos::Agenda agenda;
+
+  // A chunk's index is also the number of the orders for it.
+  const auto ask = [&](std::uint64_t index) {
+    port_.send(donor_, {{index}, ReadBackup{offer_->id, index}});
+  };
+  const auto store = [&](OrderNumber index, const BackupReport& report) {
+    if (!report.chunk || !asks.arrived(index.value, report.chunk->size(), net::now())) return;
+    const std::size_t offset = index.value * kChunkBytes;
+    if (report.chunk->size() != std::min(kChunkBytes, offer_->size - offset)) return;
+    if (have[index.value]) return;
+    window.resize(std::max(window.size(), offset - taken + report.chunk->size()));
+    window.replace(offset - taken, report.chunk->size(), *report.chunk);
+    have[index.value] = true;
+    heard_at_ = net::now();
+  };
+  for (std::uint64_t next = 0; next < have.size();) {
+    on_progress("copying", next * kChunkBytes, offer_->size);
+    agenda.set_time(net::now());
+    const auto has = [&](std::uint64_t index) -> bool { return have[index]; };
+    for (const auto& request : asks.due(next, have.size() - 1, has, agenda)) {
+      nopaxos::for_each_item(request.items, ask);
+    }
+    listen(agenda.now() + agenda.end_turn(kAskEvery), store);
+    while (next < have.size() && have[next]) ++next;
+    const std::size_t whole = std::min(next * kChunkBytes, offer_->size) - taken;
+    if (whole < kTakenAtOnce && next < have.size()) continue;
+    take(ByteView(window).substr(0, whole));
+    window.erase(0, whole);
+    taken += whole;
+  }
+}
+
+void Download::listen(Instant deadline,
+                      absl::FunctionRef<void(OrderNumber, const BackupReport&)> handle) {
+  poller_.wait_until(deadline);
+  port_.drain([&](std::uint8_t index, const Numbered<Report>& report) {
+    const auto* body = std::get_if<BackupReport>(&report.body);
+    if (body && index == donor_.index) handle(report.number, *body);
+  });
+  if (net::now() - heard_at_ > kLongestSilence) {
+    throw Error("replica {} has stopped giving its snapshot, perhaps for another backup; try again",
+                donor_.index);
+  }
+}
+
+}  // namespace tidelock::server

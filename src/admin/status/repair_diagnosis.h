@@ -1,0 +1,12 @@
+#pragma once
+
+#include <vector>
+
+#include "admin/status/diagnosis.h"
+
+namespace tidelock::server {
+
+// One for each replica that is fetching what its damaged disk lacks.
+[[nodiscard]] std::vector<Finding> diagnose_repairs(const ClusterStatus& status);
+
+}  // namespace tidelock::server

@@ -1,0 +1,57 @@
+// The commits at the end of the logs that remain after a loss. As tail.h says, each may have been
+// confirmed or refused. So `accept-loss` gives them all to the operator.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "leases/operations/operations.h"
+#include "wire/codec.h"
+
+namespace tidelock::leases {
+
+enum class FoundIn : std::uint8_t {
+  kLog,
+  kSnapshot,  // The first of an earlier attempt, which has replaced a log.
+  kLast = kSnapshot
+};
+
+struct TailWrite {
+  RecordWrite write;
+  FoundIn found_in = FoundIn::kLog;
+  nopaxos::Credential by = kOperator;
+  ClientId client;  // These two tell copies. They are zero for what a state has, and not a log.
+  RequestNumber number;
+  std::optional<Condition> condition;
+};
+
+// The last field of a Tail. With no write it takes no byte, so release 0.4.0 reads that Tail.
+struct TailWrites {
+  std::vector<TailWrite> all;
+
+  void add(const std::vector<RecordWrite>& of_state, FoundIn found_in = FoundIn::kLog) {
+    for (const RecordWrite& write : of_state) all.push_back({write, found_in});
+  }
+};
+
+template <wire::Writer Out>
+void put(Out& out, const TailWrites& writes) {
+  if (!writes.all.empty()) wire::put(out, writes.all);
+}
+inline void get(wire::Cursor& in, TailWrites& writes) {
+  if (!in.rest().empty()) wire::get(in, writes.all);
+}
+
+struct DoubtedCommit {
+  Bytes space;
+  FoundIn found_in = FoundIn::kLog;
+  nopaxos::Credential by;
+  std::optional<Condition> condition;
+  std::optional<Commit> commit;  // None if some of its parts are on no disk.
+};
+
+// Each once, in the order of `writes`.
+[[nodiscard]] std::vector<DoubtedCommit> join_commits(std::span<const TailWrite> writes);
+
+}  // namespace tidelock::leases

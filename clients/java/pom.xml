@@ -2,7 +2,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>tidelock</groupId>
   <artifactId>tidelock</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>A client for Tidelock, a replicated lease and lock service</description>
 
   <properties>

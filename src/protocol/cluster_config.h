@@ -20,7 +20,8 @@ inline constexpr ClusterVersion kVersion1 = 1;  // Its log has no ClusterConfig.
 inline constexpr ClusterVersion kVersion2 = 2;
 inline constexpr ClusterVersion kVersion3 = 3;
 inline constexpr ClusterVersion kVersion4 = 4;  // journal/cluster-version-4.md lists its changes.
-inline constexpr ClusterVersion kLatestVersion = kVersion4;
+inline constexpr ClusterVersion kVersion5 = 5;  // journal/cluster-version-5.md lists its changes.
+inline constexpr ClusterVersion kLatestVersion = kVersion5;
 // The log of an earlier version is only replayed. Its first new view lifts it to this one.
 inline constexpr ClusterVersion kOldestServedVersion = kVersion3;
 

@@ -23,14 +23,16 @@ Key new_cluster_secret(Roles roles) {
 // Likewise, the last word of the naming key of a cluster that begins at version 3.
 constexpr std::uint64_t kVersion3Mark = 0x336e'6f69'7372'6576;
 
-// The high half of the word before, if the cluster begins at version 4. The other mark stays, since
-// a frontend of release 0.4.0 names its connections by it. That leaves 160 random bits.
+// The high half of the word before, if the cluster begins at version 4 or later, and its low half,
+// if at version 5. The older marks stay, since earlier releases act on them. That leaves 128 random
+// bits, so a later version's mark must replace that of version 5.
 constexpr std::uint64_t kVersion4Mark = 0x3472'6576;
+constexpr std::uint64_t kVersion5Mark = kVersion4Mark << 32 | 0x3572'6576;
 
 Key new_naming_key(Roles roles) {
   Key naming = random_key();
   if (roles == Roles::kWithout) return naming;
-  naming[2] = {kVersion4Mark << 32 | naming[2].value >> 32};
+  naming[2] = {kVersion5Mark};
   naming.back() = {kVersion3Mark};
   return naming;
 }
@@ -38,6 +40,7 @@ Key new_naming_key(Roles roles) {
 // Nothing if it is below version 3.
 std::optional<nopaxos::ClusterVersion> version_marked_in(const Key& naming) {
   if (naming.back().value != kVersion3Mark) return std::nullopt;
+  if (naming[2].value == kVersion5Mark) return nopaxos::kVersion5;
   return naming[2].value >> 32 == kVersion4Mark ? nopaxos::kVersion4 : nopaxos::kVersion3;
 }
 

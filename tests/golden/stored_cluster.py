@@ -175,7 +175,7 @@ class StoredCluster(Configured):
         self.must("restore", "backup")
         self.start()
         self.assert_includes(self.ask("principals"), self.facts["principals"], TIMELY | {"leases", "waiters"})
-        self.assert_serves_at_version(4)
+        self.assert_serves_at_version(5)
 
 
 class StoredClusterOfVersion2(StoredCluster):

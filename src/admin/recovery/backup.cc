@@ -26,7 +26,8 @@ namespace fs = std::filesystem;
 
 // One for each cluster version, from 1.
 constexpr std::array<std::string_view, nopaxos::kLatestVersion> kFormats{
-    "tidelock backup 7\n", "tidelock backup 8\n", "tidelock backup 9\n", "tidelock backup 10\n"};
+    "tidelock backup 7\n", "tidelock backup 8\n", "tidelock backup 9\n", "tidelock backup 10\n",
+    "tidelock backup 11\n"};
 constexpr std::string_view kFormat = kFormats.back();
 static_assert(!kFormat.empty());
 // It only lacks key ids, some addresses and some kinds of record, so it can still be restored.

@@ -1,6 +1,7 @@
 #include "leases/operations/versions.h"
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 
 #include "wire/codec.h"
@@ -10,24 +11,22 @@ namespace {
 
 using nopaxos::ClusterVersion;
 
-struct Alternatives {  // How many a variant has at each released version.
-  std::size_t at_version_1 = 0;
-  std::size_t at_version_2 = 0;
-  std::size_t at_version_3 = at_version_2;
-};
+// How many alternatives a variant has at each released version, from 1.
+using Alternatives = std::array<std::size_t, nopaxos::kVersion4>;
 
-constexpr Alternatives kRequests{9, 15, 16};
-constexpr Alternatives kOperations{12, 21};
-constexpr Alternatives kPrincipalChanges{5, 7};
-constexpr Alternatives kLeaseOperations{0, 16};
-constexpr Alternatives kGangSteps{0, 4};
+constexpr Alternatives kRequests{9, 15, 16, 17};
+constexpr Alternatives kOperations{12, 21, 21, 23};
+constexpr Alternatives kPrincipalChanges{5, 7, 7, 8};
+constexpr Alternatives kLeaseOperations{0, 16, 16, 18};
+constexpr Alternatives kGangSteps{0, 4, 4, 4};
+constexpr Alternatives kRecordSteps{0, 0, 0, 9};
+constexpr Alternatives kRecordQueries{0, 0, 0, 4};
 
 // Finds the newest alternative in a request, at any depth.
 struct Newest {
-  static ClusterVersion in(const auto& variant, Alternatives known) {
-    if (variant.index() >= known.at_version_3) return nopaxos::kVersion4;
-    if (variant.index() >= known.at_version_2) return nopaxos::kVersion3;
-    return std::max(variant.index() < known.at_version_1 ? nopaxos::kVersion1 : nopaxos::kVersion2,
+  static ClusterVersion in(const auto& variant, const Alternatives& known) {
+    const auto lacking = std::ranges::upper_bound(known, variant.index()) - known.begin();
+    return std::max(nopaxos::kVersion1 + static_cast<ClusterVersion>(lacking),
                     std::visit(Newest{}, variant));
   }
 
@@ -42,6 +41,8 @@ struct Newest {
     return in(conditional.operation, kLeaseOperations);
   }
   ClusterVersion operator()(const GangStep& gang) const { return in(gang.step, kGangSteps); }
+  ClusterVersion operator()(const RecordWrite& write) const { return in(write.step, kRecordSteps); }
+  ClusterVersion operator()(const RecordRead& read) const { return in(read.query, kRecordQueries); }
   ClusterVersion operator()(const auto& /*has_no_variant*/) const { return nopaxos::kVersion1; }
 };
 

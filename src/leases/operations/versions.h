@@ -1,10 +1,10 @@
 // Which requests each cluster version has.
 //
 // A new request is a new alternative at the end of Request, Operation, LeaseOperation,
-// GangStep::step or Administer::change, and never a new field or enumerator of an old one. Below
-// its version, the lease machine treats it as the earlier release treats bytes that it cannot
-// decode: it changes nothing and stores no result. So old and new replicas keep the same state,
-// whatever a client sends.
+// GangStep::step, Administer::change, RecordWrite::step or RecordRead::query, and never a new field
+// or enumerator of an old one. Below its version, the lease machine treats it as the earlier
+// release treats bytes that it cannot decode: it changes nothing and stores no result. So old and
+// new replicas keep the same state, whatever a client sends.
 #pragma once
 
 #include <string_view>

@@ -1,5 +1,5 @@
-# Gives these tests the headers and names of the releases up to 0.4.0, for `record`.
-s#"leases/(operations|streams|admission)/#"leases/#
+# Gives these tests the headers and names of the releases up to 0.5.0, for `record`.
+s#"leases/(operations|streams|admission|tails)/#"leases/#
 s/config_fingerprint/charter/g
 s/\bWal(Space)?\b/Journal\1/g
 s/\bwal\b/journal/g
@@ -8,6 +8,7 @@ s/\bhard_state\b/standing/g
 s/\bcommitted\b/saved/g
 s/\bcommits_slowly\b/saves_slowly/g
 s/\bSessionCommitted\b/SessionSaved/g
+s/\bVersionCommitted\b/VersionSaved/g
 s/\bClearWaitQueue\b/ClearLine/g
 s/\bWaitQueueCleared\b/LineCleared/g
 s/\bOffer\b/YourTurn/g

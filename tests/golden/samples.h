@@ -53,7 +53,9 @@ inline constexpr leases::Limits kLimits{.max_ttl = 10min,
                                         .grants_from = 0ms};
 
 // How many alternatives the cluster version has in each variant of a request.
-#if GOLDEN_VERSION >= 3
+#if GOLDEN_VERSION >= 4
+inline constexpr char kRequests = 17, kOperations = 23, kPrincipalChanges = 8;
+#elif GOLDEN_VERSION == 3
 inline constexpr char kRequests = 16, kOperations = 21, kPrincipalChanges = 7;
 #elif GOLDEN_VERSION == 2
 inline constexpr char kRequests = 15, kOperations = 21, kPrincipalChanges = 7;

@@ -3,6 +3,7 @@
 usage: stored_cluster.py RELEASE[-half-finalized]
 """
 
+import base64
 import contextlib
 import errno
 import json
@@ -14,10 +15,11 @@ import subprocess
 import sys
 import time
 import unittest
+import urllib.request
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "operators"))
-from running import Configured, eventually  # noqa: E402
+from running import Configured, eventually, get  # noqa: E402
 
 HERE = Path(__file__).resolve().parent
 TIMELY = {"remaining_ms", "old_key_ms", "clients", "results"}  # These change by themselves.
@@ -26,6 +28,7 @@ TIMELY = {"remaining_ms", "old_key_ms", "clients", "results"}  # These change by
 class StoredCluster(Configured):
     archive = HERE / "0.2.0/cluster.tar.xz"
     backup_holds = "55 leases, 2 principals"
+    serves_at = 3  # Its cluster version, or the one that it is lifted to.
     not_stored: tuple[str, ...] = ("*.log", "*.toml")
 
     def launch(self):
@@ -160,7 +163,7 @@ class StoredCluster(Configured):
             self.ask("get", "job/1", "--key", key)
         self.assertIn("revoked", self.tidelock("get", "job/1", "--key", "leaked.key", "--timeout", "60s").stderr)
         self.assertGreater(self.ask("redeem", self.facts["ticket"])[0]["token"], self.last_token)
-        self.assert_serves_at_version(3)
+        self.assert_serves_at_version(self.serves_at)
 
     def assert_serves_at_version(self, version):
         if not os.environ.get("GOLDEN_RECORDS"):
@@ -271,8 +274,59 @@ class StoredClusterOfVersion3(StoredClusterOfVersion2):
         return super().observe()
 
 
+class StoredClusterOfVersion4(StoredClusterOfVersion3):
+    """It also has records, some of them in a snapshot and some only in compact batches, and an anchor."""
+
+    archive = HERE / "0.5.0/cluster.tar.xz"
+    serves_at = 4
+    records = ("list-records", "jobs", "job/")
+    questions = [*StoredClusterOfVersion3.questions, records, ("list-records", "jobs", "anchored"), ("rival-time", "runners")]
+
+    def etcd(self, path: str, **body: object) -> dict:
+        url = f"http://127.0.0.1:{self.front_port}"
+        eventually(lambda: get(f"{url}/health")[0] == 200)
+        with urllib.request.urlopen(f"{url}/v3/{path}", json.dumps(body).encode(), timeout=60) as answer:
+            return json.load(answer)
+
+    def open_front(self) -> subprocess.Popen:
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            self.front_port = probe.getsockname()[1]
+        return self.spawn("etcd", "--space", "jobs", "--listen", f"127.0.0.1:{self.front_port}")
+
+    def fill(self) -> list[str]:
+        self.ask("add-space", "jobs")
+        for number in range(20):
+            self.ask("put-record", "jobs", f"job/{number}", "v" * 200 * number or "first")
+        return super().fill()
+
+    def observe(self) -> dict[str, object]:
+        self.ask("put-record", "jobs", "job/1", "changed" * 300)
+        self.ask("delete-record", "jobs", "job/2")
+        self.ask("rival-time", "runners", "--set", "7s")
+        front = self.open_front()
+        self.etcd("lease/grant", ID=17, TTL=600)
+        self.etcd("kv/put", key=base64.b64encode(b"anchored").decode(), lease=17)
+        front.terminate()
+        return super().observe()
+
+    def test_its_anchor_still_ends_its_record(self) -> None:
+        self.move_in()
+        self.start()
+        self.open_front()
+        self.assertEqual(self.etcd("lease/timetolive", ID=17)["grantedTTL"], "600")
+        self.must("get-record", "jobs", "anchored")
+        self.etcd("lease/revoke", ID=17)
+        self.assertEqual(self.tidelock("get-record", "jobs", "anchored", "--timeout", "60s").returncode, 1)
+
+    def test_its_backup_is_restored(self) -> None:
+        super().test_its_backup_is_restored()
+        self.must("write-principal-key", "default", "client.key")
+        stored = self.facts["answers"][self.questions.index(self.records)]
+        self.assert_includes(self.ask(*self.records), stored, {"revision"})  # A restore gives every record a new one.
+
+
 class HalfFinalized:
-    """Release 0.4.0 took over the `earlier` cluster. Its `finalize` reached three disks of five before a power cut."""
+    """The archive's release took over the `earlier` cluster. Its `finalize` reached three disks of five before a power cut."""
 
     def record(self) -> None:
         self.unpack(self.earlier)
@@ -309,7 +363,14 @@ class HalfFinalizedFromVersion2(HalfFinalized, StoredClusterOfVersion2):
     archive = HERE / "0.4.0/half-finalized-from-0.3.0.tar.xz"
 
 
+class HalfFinalizedFromVersion3(HalfFinalized, StoredClusterOfVersion3):
+    earlier = StoredClusterOfVersion3.archive
+    archive = HERE / "0.5.0/half-finalized-from-0.4.0.tar.xz"
+    serves_at = 4
+
+
 if __name__ == "__main__":
     cases = {"0.2.0": StoredCluster, "0.3.0": StoredClusterOfVersion2, "0.4.0": StoredClusterOfVersion3,
-             "0.2.0-half-finalized": HalfFinalizedFromVersion1, "0.3.0-half-finalized": HalfFinalizedFromVersion2}
+             "0.5.0": StoredClusterOfVersion4, "0.2.0-half-finalized": HalfFinalizedFromVersion1,
+             "0.3.0-half-finalized": HalfFinalizedFromVersion2, "0.4.0-half-finalized": HalfFinalizedFromVersion3}
     unittest.main(defaultTest=cases[sys.argv.pop(1)].__name__)

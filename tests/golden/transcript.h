@@ -118,9 +118,21 @@ class Transcript {
   }
 
   void restore(ByteView snapshot) {
+#if GOLDEN_VERSION >= 4
+    machine_.emplace(limits_, lanes_);
+#else
     machine_.emplace(limits_);
+#endif
     ASSERT_TRUE(machine_->restore(snapshot) && machine_->finish_restore());
   }
+
+#if GOLDEN_VERSION >= 4
+  // The machine goes over to lanes once it has this many claims.
+  void spread_from(std::size_t claims) {
+    lanes_.spread_from = claims;
+    restore(snapshot());
+  }
+#endif
 
   // Adds a paragraph on the slots since the last checkpoint.
   void checkpoint(std::string_view title) {
@@ -165,6 +177,9 @@ class Transcript {
 
   Limits limits_;
   Machine mode_;
+#if GOLDEN_VERSION >= 4
+  LaneSettings lanes_;
+#endif
   std::optional<LeaseMachine> machine_;
   VersionNotes notes_;
   // Prints all that the digests cover, which is tens of megabytes. Turn it on in both releases to

@@ -9,6 +9,9 @@
 #include "leases/admission/gang_names.h"
 #include "leases/operations/relay.h"
 #include "leases/streams/streams.h"
+#if GOLDEN_VERSION >= 4
+#include "golden/version_4/record_dice.h"
+#endif
 
 namespace tidelock::leases {
 
@@ -31,6 +34,9 @@ class Fleet : Dice {
 
   void act(int times) {
     for (; times > 0; --times) {
+#if GOLDEN_VERSION >= 4
+      if (one_in(6)) use_version_4();
+#endif
       const std::uint64_t what = below(100);
       if (what < 42)
         send(operation());
@@ -393,6 +399,25 @@ class Fleet : Dice {
     log_.slot(rounded(Duration(below(habits_.longest_tick.count()))));
   }
 
+#if GOLDEN_VERSION >= 4
+  void use_version_4() {
+    const std::uint64_t what = below(20);
+    if (what < 10) {
+      for (const RecordWrite& step : records_.writes())
+        records_.learn(one_in(3) ? send(step) : write(admin_, step));
+    } else if (what < 15) {
+      const Transcript::Client& client = one_in(2) ? admin_ : pick(clients_);
+      ask(client, records_.read());
+    } else if (what < 19) {
+      send(AcquireSome{{{name(), name(), name()}}, std::vector(few(2), Secret{1}), terms()});
+    } else {
+      const std::optional time = one_in(4) ? std::nullopt : std::optional(below(3) * 700ms);
+      const Bytes principal = std::array{"default", "default", "p", "operator"}[below(4)];
+      send_as_operator(Administer{principal, Administer::RivalTime{time}});
+    }
+  }
+#endif
+
   static constexpr std::uint64_t kFirstKeyDate = 1'000'000'000;
 
   Transcript& log_;
@@ -410,6 +435,9 @@ class Fleet : Dice {
   std::deque<Transcript::Call> sent_{Transcript::Call{}};
   Revision newest_;
   std::uint64_t last_action_ = 0, keys_ = 0, beats_ = 0, connections_ = 0;
+#if GOLDEN_VERSION >= 4
+  RecordDice records_{log_};
+#endif
 };
 
 }  // namespace tidelock::leases

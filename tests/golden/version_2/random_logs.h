@@ -36,6 +36,15 @@ inline void change_limits(Transcript& log, const Limits& limits) {
   log.machine().configure(next);
 }
 
+// Raises the cluster's version, one step at a time, to the one that these files pin.
+inline void upgrade(Transcript& log) {
+  for (nopaxos::ClusterConfig next = log.machine().config(); next.version < GOLDEN_VERSION;) {
+    ++next.version;
+    ++next.number;
+    log.machine().configure(next);
+  }
+}
+
 inline void run_rounds(Transcript& log, Fleet& fleet, int rounds, std::string_view title) {
   log.notes().hash_state_every(50);
   for (; rounds > 0; --rounds) {

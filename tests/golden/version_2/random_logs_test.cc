@@ -15,7 +15,7 @@ TEST_P(GoldenLog, AFleetSendsEveryRequestAndGetsEveryResult) {
 
   EXPECT_EQ(std::ssize(fleet.seen().requests), golden::kRequests);
   EXPECT_EQ(std::ssize(fleet.seen().operations), golden::kOperations);
-  EXPECT_EQ(fleet.seen().results.size(), 34U);
+  EXPECT_EQ(fleet.seen().results.size(), GOLDEN_VERSION >= 4 ? 43U : 34U);
   EXPECT_EQ(fleet.seen().failures.size(), 9U);
   // From version 3 on, a gang joins each wait queue as its names arrive.
   const bool joins_late = GOLDEN_VERSION == 2;

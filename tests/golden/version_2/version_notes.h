@@ -27,6 +27,9 @@ class VersionNotes {
   // Hashes the whole state after every `slots` slots, and not only at checkpoints.
   void hash_state_every(std::uint64_t slots) { slots_between_hashes_ = slots; }
 
+  // From cluster version 4 on, the next slots are stamped in doubt, or not.
+  void set_doubt(bool in_doubt) { in_doubt_ = in_doubt; }
+
   void found(LeaseMachine& machine, const Limits& limits, nopaxos::ClusterVersion version) {
     machine.configure(at_version(version, founding_config(limits)));
     add(states_, machine.fingerprint());
@@ -34,6 +37,9 @@ class VersionNotes {
 
   void before_slot(LeaseMachine& machine, Duration clock) {
     machine.note_date(kFirstDate + std::chrono::floor<Millis>(clock));
+#if GOLDEN_VERSION >= 4
+    if (in_doubt_) machine.note_doubt();
+#endif
     period_ = period_of(machine);
   }
 
@@ -67,6 +73,7 @@ class VersionNotes {
   std::uint64_t slots_between_hashes_ = 0, slots_ = 0;
   std::int64_t period_ = 0;
   bool period_has_checkpoint_ = false;
+  bool in_doubt_ = false;
   std::uint64_t states_ = 0, running_ = 0, periods_ = 0;
 };
 

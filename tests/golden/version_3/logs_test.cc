@@ -5,12 +5,6 @@
 namespace tidelock::leases {
 namespace {
 
-void raise_to_version_3(Transcript& log) {
-  nopaxos::ClusterConfig next = at_version(nopaxos::kVersion3, log.machine().config());
-  ++next.number;
-  log.machine().configure(next);
-}
-
 // Little lease time passes in half of the runs, so that the upgrade meets gangs half done.
 TEST_P(GoldenLog, FleetsLiveThroughEachWayToVersion3) {
   std::string text;
@@ -27,7 +21,7 @@ TEST_P(GoldenLog, FleetsLiveThroughEachWayToVersion3) {
       log.machine().configure(at_version(run % 8 < 4 ? 2 : 3, first_config(limits)));
       fleet.act(500);
     }
-    if (log.machine().config().version == nopaxos::kVersion2) raise_to_version_3(log);
+    upgrade(log);
     log.checkpoint("just after the upgrade");
     for (int round = 0; round < 4; ++round) {
       fleet.act(400);
@@ -50,9 +44,9 @@ TEST_P(GoldenLog, TheUpgradeComesJustBeforeOrAfterEveryEventOfAGang) {
         Story story(GetParam(), Story::with_short_history(), nopaxos::kVersion2);
         StoryGang gang(story, story.owner, "job", 0, 70);
         bring_to(GangStage(stage), story, gang);
-        if (upgrades_first) raise_to_version_3(story);
+        if (upgrades_first) upgrade(story);
         happen(story, gang);
-        if (!upgrades_first) raise_to_version_3(story);
+        if (!upgrades_first) upgrade(story);
         story.checkpoint("upgraded");
         StoryGang later(story, story.rival, "next", 60, 20);
         later.begin(5s);
@@ -244,7 +238,7 @@ TEST_P(GoldenLog, RequestsMeetWorkThatIsOverdue) {
   for (int i = 0; i < 300; ++i)
     story.write(story.owner, Relay{Acquire{"pool", kStorySecret, {1s, kShared}}});
   story.write(story.admin, Revoke{"pool"});
-  raise_to_version_3(story);
+  upgrade(story);
   story.ticks(12, 100ms);
   story.checkpoint("revocations that version 2 left to the sweep");
 

@@ -1,9 +1,9 @@
 // The bytes of the requests, extensions, orders and reports that release 0.4.0 adds.
 #include "golden/golden.h"
 #include "golden/version_2/samples.h"
+#include "golden/version_3/read_back.h"
 #include "leases/operations/requests.h"
 #include "server/reports.h"
-#include "wire/protobuf.h"
 
 namespace tidelock::server {
 namespace {
@@ -27,16 +27,8 @@ TEST(Golden, WhatVersion3AddsToMessages) {
              nopaxos::SecondReplyExtension{.recovers = true});
 }
 
-// A later release may add fields, but must read the released bytes as the same values.
-template <class Body>
-void expect_read_back(const std::string& file, const Body& sample) {
-  const Bytes ours = wire::protobuf::encode(sample);
-  const auto read = wire::protobuf::decode<Body>(golden::recorded(file, [&] { return ours; }));
-  ASSERT_TRUE(read) << file;
-  EXPECT_EQ(golden::hex(wire::protobuf::encode(*read)), golden::hex(ours)) << file;
-}
-
 TEST(Golden, WhatRelease4AddsToOrdersAndReports) {
+  using golden::expect_read_back;
   expect_read_back("inquiry-of-spare.bin",
                    Inquire{.spare = SpareVisit{1, golden::sample_keyring().fingerprint()}});
   expect_read_back("order-to-locate-proxy.bin", ReadMembers{.locate_proxy = 2});

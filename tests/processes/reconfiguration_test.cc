@@ -50,14 +50,14 @@ TEST_F(Reconfiguring, FinalizeNamesASilentServerAndThenTurnsOnTheNewVersion) {
   EXPECT_EQ(back_up("before"), "tidelock backup 9");
   stop({3});
   EXPECT_THAT(tidelock("upgrade finalize"), Exits(1, "replica 3 is silent"));
-  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 3 of 4; rolling"));
+  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 3 of 5; rolling"));
   run({3});
   await_health();
 
   EXPECT_THAT(tidelock("upgrade finalize"), Exits(0, "is now finalized"));
   EXPECT_THAT(tidelock("upgrade finalize"), Exits(0, "was already finalized"));
-  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 4 of 4; finalized"));
-  EXPECT_EQ(back_up("after"), "tidelock backup 10");
+  EXPECT_THAT(tidelock("upgrade status"), Exits(0, "cluster version 5 of 5; finalized"));
+  EXPECT_EQ(back_up("after"), "tidelock backup 11");
   EXPECT_EQ(client->get("held").wait()->holder_count, 1);
 }
 
@@ -148,7 +148,7 @@ TEST_F(Reconfiguring, ARestoreKeepsTheLimitsAndWaitsOutAMaxTtlThatWasRaisedAfter
   config.limits.max_ttl = 1min;
   start();
   ASSERT_THAT(tidelock("set-limit max_waiters 77"), Exits(0, ""));
-  ASSERT_EQ(back_up("backup"), "tidelock backup 10");
+  ASSERT_EQ(back_up("backup"), "tidelock backup 11");
   ASSERT_THAT(tidelock("set-limit max_ttl 100m"), Exits(0, ""));
   client.reset();
   cluster.reset();

@@ -65,7 +65,7 @@ TEST(Reconfiguration, AClusterKeepsTheVersionOfItsFirstDisksUntilItIsFinalized) 
   const NoFailover no_failover(cluster, {nopaxos::Reason::kReconfigured});
   ASSERT_EQ(cluster.leader().finalize(), std::nullopt);
   run_until_all_have_config(cluster, {3});
-  EXPECT_EQ(cluster.leader().replica().config().version, nopaxos::kVersion4);
+  EXPECT_EQ(cluster.leader().replica().config().version, nopaxos::kLatestVersion);
   cluster.eventually("batches are compact", [&] { return is_compact; });
   EXPECT_TRUE(still_held(cluster, held));
   EXPECT_FALSE(is_granted_now(cluster, "scanner"));
@@ -109,7 +109,7 @@ TEST(Reconfiguration, ALeaderUndoesAFinalizeThatOnlyItHad) {
   cluster.trap(touching(leader));
   run_until_deposed(cluster, leader);
   EXPECT_TRUE(is_granted_now(cluster, "scanner"));
-  ASSERT_EQ(leader.replica().config().version, nopaxos::kVersion4);
+  ASSERT_EQ(leader.replica().config().version, nopaxos::kLatestVersion);
   EXPECT_FALSE(is_compact);
   cluster.heal();
   cluster.settle();

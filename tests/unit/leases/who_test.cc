@@ -158,7 +158,7 @@ TEST_F(Who, RecordsTheActionsOfOperatorsThatTookEffect) {
     all.push_back(action.by.principal + " " + action.kind + " " + action.subject + " " +
                   action.detail);
   }
-  EXPECT_THAT(all, ElementsAre("operator upgrade  cluster_version=4",
+  EXPECT_THAT(all, ElementsAre("operator upgrade  cluster_version=5",
                                "operator add-principal oncall admin=*", "oncall revoke m waiters=1",
                                "operator set-limit  max_waiters=5"));
   User narrow = user_with({{{Right::kAdmin, "m"}}});
@@ -175,7 +175,7 @@ TEST(Upgrade, FromVersion2IsRecordedAsAnAction) {
   for (const Action& action : as<Actions>(service.send(ListActions{})).actions) {
     all.push_back(action.kind + " " + action.detail);
   }
-  EXPECT_THAT(all, ElementsAre("init cluster_version=2", "upgrade cluster_version=4"));
+  EXPECT_THAT(all, ElementsAre("init cluster_version=2", "upgrade cluster_version=5"));
 }
 
 TEST_F(Who, KeepsOnlyTheLatestActionsAndEachFitsAnAnswer) {

@@ -11,6 +11,7 @@ RELEASES = {
     "0.2.0": "2b3d9dcdbe29280baf78e47794bd7100084a2162",
     "0.3.0": "3615f9247b82b8c0f140e6ad58f5d6a0987b6812",
     "0.4.0": "8d0132869799a3a2d80cc9f44ab915665a5ef230",
+    "0.5.0": "9f0c80d8ad39e7d70d72c3fbae4382179762908b",
 }
 BUILD = Path(PROGRAM).parent
 
@@ -106,6 +107,10 @@ class CProgramsOf04(CProgramsOf03):
     release = "0.4.0"
 
 
+class CProgramsOf05(CProgramsOf03):
+    release = "0.5.0"
+
+
 class PythonExamplesOf03(scheduling_test.Scheduling):
     release = "0.3.0"
 
@@ -116,3 +121,7 @@ class PythonExamplesOf03(scheduling_test.Scheduling):
 
 class PythonExamplesOf04(PythonExamplesOf03):
     release = "0.4.0"
+
+
+class PythonExamplesOf05(PythonExamplesOf03):
+    release = "0.5.0"

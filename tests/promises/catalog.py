@@ -2,8 +2,9 @@
 from pathlib import Path
 from typing import NamedTuple
 
-RELEASE_OF_LAYOUT = {"released": "0.4.0", "lifted": "0.3.0"}  # Which release makes and starts the cluster.
-OLD_CLIENTS = ("0.3.0", "0.4.0")  # In those layouts, clients of these releases run beside this code's.
+RELEASE_OF_LAYOUT = {"previous": "0.5.0", "released": "0.4.0", "lifted": "0.3.0"}  # Which release makes and starts the cluster.
+# In those layouts, clients of these releases run beside this code's.
+OLD_CLIENTS = {"previous": ("0.4.0", "0.5.0"), "released": ("0.3.0", "0.4.0"), "lifted": ("0.3.0", "0.4.0")}
 
 
 class Entry(NamedTuple):

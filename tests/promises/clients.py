@@ -51,7 +51,7 @@ class Clients:
         self.hold(f"{prefix}python-holder", 50, [*python, recorder / "holder.py"], 50)
 
     def add_released(self):
-        for release in OLD_CLIENTS:
+        for release in OLD_CLIENTS[self.trial.servers.layout]:
             source = source_of(release)
             self.add_recorders(f"{release}-", source, source / "build", source / "build/python")
 

@@ -46,7 +46,7 @@ def configuration(layout, max_ttl):
     if layout == "slowed":  # As in ../audit/nemesis/steady.cc, so that a small machine can overload it.
         text += "max_unanswered_slots = 12\nfrontend_window = 1024\nmax_backlog = 65536\n"
     # So that each release restarts from the other's snapshots, and fetches them.
-    return text + ("snapshot_after_bytes = 1000000\nlog_tail_bytes = 100000\n" if layout in ("released", "lifted", "trimmed") else "")
+    return text + ("snapshot_after_bytes = 1000000\nlog_tail_bytes = 100000\n" if layout in ("previous", "released", "lifted", "trimmed") else "")
 
 
 def replica_ports(*indexes):

@@ -3,6 +3,7 @@ import json
 import time
 
 import lab
+from released import latest_version_of
 from releases import NEW
 from servers import replica_ports, sequencer_ports
 from trials.backlogs import LARGE, start_acquiring
@@ -49,8 +50,8 @@ def finalize_without(trial, deaf, cut_off):
     for index in (deaf, cut_off):
         lab.cut(replica_ports(index), replica_ports(*range(5)))
     lab.cut(replica_ports(cut_off), sequencer_ports(0, 1))
-    finalize = servers.spawn("upgrade", "finalize")
-    has_begun = lab.within(30, lambda: json.loads(servers.cli("upgrade", "status", "--json").stdout or "{}").get("cluster_version") == 4)
+    latest, finalize = latest_version_of(NEW), servers.spawn("upgrade", "finalize")
+    has_begun = lab.within(30, lambda: json.loads(servers.cli("upgrade", "status", "--json").stdout or "{}").get("cluster_version") == latest)
     lab.need(has_begun, "finalize did not begin")
     time.sleep(2)
     finalize.kill()

@@ -8,12 +8,14 @@ import threading
 import time
 
 import lab
-from catalog import OLD_CLIENTS
+from catalog import OLD_CLIENTS, RELEASE_OF_LAYOUT
+from clients import GO_RUNNER, PYTHON
 from fleet import Fleet
 from gateways import Gateways
 from released import latest_version_of, source_of
 from releases import NEW, label
 from servers import AUDIT
+from trials.loaded import FRONTS, expect_every_call
 
 
 def met_an_election(command: str, run: subprocess.CompletedProcess[str]) -> bool:
@@ -32,6 +34,30 @@ class Upgrade:
         trial.start_clients()
         trial.clients.add_released()
         trial.await_holders()
+
+    @contextlib.contextmanager
+    def with_records(self, anchors=False):
+        """If the old release has records, the libraries of both swap them. Anchors come through an etcd front of each."""
+        if latest_version_of(self.old) < 4:
+            yield
+            return
+        clients, seed, authors, fronts = self.trial.clients, self.dice.randrange(1 << 30), {}, []
+        self.succeeds("add-space", "audit", "--max-bytes", 8 << 20, program=self.old)
+        release, calls = RELEASE_OF_LAYOUT[self.servers.layout], "put put_refused record_read"
+        for prefix, source, program, port in zip((f"{release}-", ""), (source_of(release), lab.ROOT), (self.old, NEW), FRONTS):
+            swapper = ["env", f"PYTHONPATH={program.with_name('python')}", *PYTHON, source / "tests/audit/recorder/swapper.py"]
+            authors[clients.record(f"{prefix}cc-swapper", [program.with_name(AUDIT.name), "record"], "--records", "--seed", seed)] = calls
+            authors[clients.record(f"{prefix}go-swapper", [program.with_name(GO_RUNNER.name), "swap"], seed)] = calls
+            authors[clients.record(f"{prefix}python-swapper", [*swapper, "python"], seed)] = calls
+            if anchors:
+                fronts.append(clients.spawn([program, "etcd", "--space", "audit", "--threads", 1, "--listen", f"127.0.0.1:{port}"]))
+        if anchors:
+            authors[clients.record("etcd-swapper", [*swapper, "etcd-json"], seed)] = f"{calls} anchor_read"
+        yield
+        clients.stop_recorders(authors)
+        expect_every_call(self.trial, authors)
+        for front in fronts:
+            front.terminate()
 
     def stage(self, name):
         return self.trial.fault(name, "failsNoCall", "goesOn" if self.kills else "backInTwoSeconds")
@@ -208,24 +234,26 @@ class Upgrade:
 
 def rolling_upgrade(trial):
     upgrade = Upgrade(trial)
-    upgrade.forward_and_back()
-    with upgrade.stage("every server is rolled forward again"):
-        upgrade.roll(NEW, operates=False)
-    upgrade.finalize()
+    with upgrade.with_records(anchors=True):
+        upgrade.forward_and_back()
+        with upgrade.stage("every server is rolled forward again"):
+            upgrade.roll(NEW, operates=False)
+        upgrade.finalize()
     upgrade.expect_equal_fingerprints()
 
 
 def upgrade_with_kills(trial):
     """Replicas of both releases execute gangs, preemptions, adoptions and keyed calls, which come through a gateway of each."""
     upgrade = Upgrade(trial, kills=True)
-    recorders = [AUDIT, *(source_of(release) / "build" / AUDIT.name for release in OLD_CLIENTS)]
+    recorders = [AUDIT, *(source_of(release) / "build" / AUDIT.name for release in OLD_CLIENTS[trial.servers.layout])]
     fleet = Fleet(trial, Gateways(trial, (upgrade.old, NEW)), recorders)
-    upgrade.forward_and_back()
-    upgrade.forward_through_a_power_cut()
-    upgrade.finalize()
-    with upgrade.stage("every replica replays its log across the finalizing"):
-        for replica in trial.servers.replicas:
-            upgrade.restart(replica, NEW)
+    with upgrade.with_records():
+        upgrade.forward_and_back()
+        upgrade.forward_through_a_power_cut()
+        upgrade.finalize()
+        with upgrade.stage("every replica replays its log across the finalizing"):
+            for replica in trial.servers.replicas:
+                upgrade.restart(replica, NEW)
     fleet.stop()
     upgrade.expect_equal_fingerprints()
 

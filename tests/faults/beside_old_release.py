@@ -1,5 +1,6 @@
-"""U1: a cluster of 0.4.0 can go back until `upgrade finalize`, and that release does no harm afterwards."""
+"""U1: a cluster of RELEASE can go back until `upgrade finalize`, and that release does no harm afterwards."""
 import json
+import os
 import signal
 import sys
 import time
@@ -10,7 +11,7 @@ from lab import BINARY, FOLDER, expect, finish, heal, last_line, need, shell, ti
 from released import latest_version_of, program_of
 from separate_files import Machine, Site, switch
 
-OLD = program_of("0.4.0")
+OLD = program_of(os.environ["RELEASE"])
 OLD_VERSION, NEW_VERSION = latest_version_of(OLD), latest_version_of(BINARY)
 FINALIZE_RAISES = NEW_VERSION > OLD_VERSION
 ALL_ARE_NEW = "ready" if FINALIZE_RAISES else "finalized"

@@ -17,8 +17,12 @@ namespace tidelock::nopaxos {
 // a stamp's counter and its slot are the same number.
 using Slot = Ordinal<struct SlotTag>;
 using SessionNumber = Ordinal<struct SessionNumberTag>;
-using SequencerId = Opaque<struct SequencerIdTag>;  // Drawn afresh for every session it asks for.
-using Digest = Opaque<struct DigestTag>;            // Of a whole log up to some slot.
+using Digest = Opaque<struct DigestTag>;  // Of a whole log up to some slot.
+
+// Names one offer. A sequencer process draws a base when it starts, and each offer adds the
+// milliseconds since then. Each grant moves the base by one stride, beyond all earlier offers.
+using SequencerId = Opaque<struct SequencerIdTag>;
+inline constexpr std::uint64_t kSequencerIdStride = std::uint64_t{1} << 42;
 
 // The wall clock, in ticks of 100 ns since 2025. No group uses slots or issues tokens that fast, so
 // a date is above all that were used before it. It stays below 2^53, which any JSON reader can
@@ -44,6 +48,13 @@ struct Session {
   Date resumed{};
   // It is the first of its log, and no disk could show that nothing was granted before.
   bool waits = false;
+
+  // An election that must open a session, and has no offer at hand, opens one without an owner.
+  [[nodiscard]] bool has_owner() const { return sequencer != SequencerId{}; }
+  // Whether the process that was granted this session has made that later offer.
+  [[nodiscard]] bool owner_made(SequencerId offer) const {
+    return offer.value - sequencer.value < 2 * kSequencerIdStride;
+  }
 
   friend bool operator==(const Session&, const Session&) = default;
 };

@@ -24,7 +24,7 @@ Seen healthy(Office office) {
                     .followers_ahead = true,
                     .may_renew = true},
             .leader = {.heard_at = kNow},
-            .sequencer = {.session = {.number = {1}}, .heard_at = kNow},
+            .sequencer = {.session = {.number = {1}, .sequencer = {7}}, .heard_at = kNow},
             .answers = {{}, kNow}};
   seen.links[0] = {kNow, kAll};
   seen.links[1] = {kNow, kAll, SessionRequest{.replaces = {1}}};
@@ -130,6 +130,13 @@ TEST(HealthRules, ForALeaderAboutItsSequencer) {
      [](Seen& s) { s.sequencer.heard_at -= 15ms; s.sequencer.port_closed = true;
                    s.replaced_sequencer_at = kNow - 1s; }, kRenewView, kSequencerExited},
     {"restarted", [](Seen& s) { s.links[0] = s.links[1]; }, kRenewView, kSequencerExited},
+    {"its session has lapsed",
+     [](Seen& s) { s.links[0] = s.links[1];
+                   s.links[0].offer->sequencer = {7 + kSequencerIdStride + 10'000}; }, kRenewView, kStartup},
+    {"the session has no owner", [](Seen& s) { s.sequencer.session.sequencer = {}; }, kRenewView, kStartup},
+    {"the session has no owner, and only the first sequencer offers itself",
+     [](Seen& s) { s.sequencer.session.sequencer = {}; s.links[0] = std::exchange(s.links[1], {}); },
+     kRenewView, kStartup},
     {"stopping",
      [](Seen& s) { s.sequencer.must_go = kSequencerStopping; }, kRenewView, kSequencerStopping},
     {"an operator asks", [](Seen& s) { s.links[1].offer->urgent = kFailover; }, kRenewView, kFailover},

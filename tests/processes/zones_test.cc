@@ -67,6 +67,17 @@ TEST_F(Zones, StatusSaysWhetherAnyOneCouldBeLost) {
   EXPECT_TRUE(comes_to_say("status --json", R"("survives_zone_loss":false)"));
 }
 
+TEST_F(Zones, OneThatHasEveryWorkingProxyCouldNotBeLost) {
+  lay_out("aabbc", "ab", "aab");
+  start();
+  EXPECT_TRUE(comes_to_say("status", "any one of the 3 zones could be lost"));
+  cluster->kill(proxy_member(2));
+  EXPECT_TRUE(comes_to_say("status", "! the loss of zone a would leave no proxy\n"));
+
+  config.proxies[2].zone = "a";
+  EXPECT_EQ(zone_outlook(config).summary(), "the loss of zone a would leave no proxy");
+}
+
 TEST_F(Zones, InitWarnsOfALayoutThatCouldNotSurviveTheLossOfOne) {
   lay_out("aaabc", "bb");
   std::ofstream(file) << config::format(config, file);

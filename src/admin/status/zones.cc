@@ -14,19 +14,23 @@ ZoneOutlook::Zone judge_zone(const std::string& name, const config::Config& conf
                              const nopaxos::Membership& group, auto is_ready) {
   ZoneOutlook::Zone zone{name};
   std::size_t voters_left = 0;
-  bool sequencer_left = false;
+  std::set<Member::Role> roles;
+  std::set<Member::Role> roles_left;
   for (const Member member : members_of(config)) {
     const std::string its_zone = zone_of(member, config);
     const bool is_voter = member.role == Member::Role::kReplica && group.voters[member.index];
     zone.voters += is_voter && its_zone == name;
+    roles.insert(member.role);
     if (its_zone.empty() || its_zone == name || !is_ready(member)) continue;
     voters_left += is_voter;
-    sequencer_left = sequencer_left || member.role == Member::Role::kSequencer;
+    roles_left.insert(member.role);
   }
   if (voters_left < group.majority()) {
     zone.shortfall = fmt::format("{} of the {} voters needed", voters_left, group.majority());
-  } else if (!sequencer_left) {
+  } else if (!roles_left.contains(Member::Role::kSequencer)) {
     zone.shortfall = "no sequencer";
+  } else if (roles.contains(Member::Role::kProxy) && !roles_left.contains(Member::Role::kProxy)) {
+    zone.shortfall = "no proxy";  // A client's file may list only proxies.
   }
   return zone;
 }
@@ -70,6 +74,7 @@ ZoneOutlook zone_outlook(const ClusterStatus& status, const config::Config& conf
   return judge_zones(config, status.group(), [&](Member member) {
     if (status.leaving(member)) return false;
     if (member.role == Member::Role::kReplica) return status.votes(member.index);
+    if (member.role == Member::Role::kProxy) return status.in_service(member);
     return member.role == Member::Role::kSequencer && status.sequencer_ready(member.index);
   });
 }

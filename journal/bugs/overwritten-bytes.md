@@ -50,9 +50,7 @@ Zeroing every replaced file at once was rejected, since a sync for each would ho
 ## What is left
 
 - A replica that stops before the scrub comes round, which can take minutes, is as before. A faster scrub would narrow that. None closes it, since the power can fail just after the overwrite.
-- Damage that is found while the group cannot save anything is not mended, even at a clean stop. `Disks.BytesThatAreOverwrittenDuringAnOutage…` is expected to fail.
-  The new snapshot must cover a slot after the log's end, and the journal begins its two new segments only when it has something to write.
-  A fix would take a snapshot of the saved state, which a leader does not have at hand, even at the last snapshot's slot. It would also copy the unsaved entries to a new segment. That was not tried, since it changes how the journal is trimmed.
+- Damage that was found while the group could save nothing was not mended. [That is now fixed](damage-in-an-outage.md), but for a leader's snapshot.
 - A dropped segment keeps a damaged header while the log's tail is read from it. A restart now [repairs that](../repairing-holes.md) with no peer.
   Zeroing the page would destroy entries that the replica may read back. A fix would have a replacement trim the log's tail, and free such segments without waiting for a new one. That was not tried.
-- A disk whose reads always fail takes a snapshot and logs an error twice a second. Nothing backs off, and `status` does not show it.
+- A disk whose reads always fail takes a snapshot and logs an error twice a second. Nothing backs off. `status` shows it only while a replacement is under way.

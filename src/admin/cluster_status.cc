@@ -488,7 +488,8 @@ bool ClusterStatus::all_ready() const {
   }
   for (const std::uint8_t index : indexes(kReplica)) {
     if (!votes(index) || !executes_promptly(replicas[index]->status) ||
-        !unheard_by(index).empty() || leaving(replica_member(index)))
+        replicas[index]->status.damaged || !unheard_by(index).empty() ||
+        leaving(replica_member(index)))
       return false;
   }
   for (const std::uint8_t index : indexes(kSequencer)) {

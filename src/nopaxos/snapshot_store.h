@@ -40,6 +40,10 @@ class SnapshotStore {
 
   [[nodiscard]] virtual std::shared_ptr<Snapshot> latest() = 0;  // Null if there is none.
 
+  // The latest has been found damaged. That holds until another is published.
+  virtual void note_damage() {}
+  [[nodiscard]] virtual bool is_damaged() const { return false; }
+
   // How many times a snapshot of this size exceeds what the settings were made for; at least 1.
   [[nodiscard]] virtual double scale_for(std::uint64_t /*size*/) const { return 1; }
   [[nodiscard]] double scale();  // For the latest.

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -169,6 +170,9 @@ class Wal {
   // The WAL never refuses a write, so its caller must keep to the bound. Once a snapshot covers the
   // whole log, and every write is synced, it is less than half used.
   [[nodiscard]] virtual WalSpace space() const = 0;
+  // While the WAL has files that may be damaged: the last slot that only they hold. Later writes
+  // drop those files, once a snapshot covers that slot or the entries have been written again.
+  [[nodiscard]] virtual std::optional<Slot> damaged_through() const { return std::nullopt; }
 };
 
 }  // namespace tidelock::nopaxos

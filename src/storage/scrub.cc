@@ -59,13 +59,14 @@ bool Scrub::advance(Instant now) {
   if (read ? read != snapshots_.latest() : segment_ < wal_.segments().front().number) {
     return false;
   }
+  if (read) snapshots_.note_damage();
   wal_.replace_files();
   return true;
 }
 
 std::uint64_t Scrub::begin_next_read() {
   const std::shared_ptr snapshot = std::static_pointer_cast<SnapshotFile>(snapshots_.latest());
-  if (snapshot && snapshot_reads_ <= snapshot->blocks()) {
+  if (snapshot && !snapshots_.is_damaged() && snapshot_reads_ <= snapshot->blocks()) {
     snapshot_ = snapshot;
     is_whole_ = snapshot_reads_ == 0 ? snapshot->verify_header_later()
                                      : snapshot->verify_later(snapshot_reads_ - 1);

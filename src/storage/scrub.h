@@ -11,7 +11,7 @@
 namespace tidelock::storage {
 
 // Slowly reads back all that a restart would need. The state in memory is sound, so damage stops
-// nothing: the WAL is told to replace its files, and a spare file's header is zeroed.
+// nothing: the files in use are marked for the replica to replace, and a spare's header is zeroed.
 class Scrub {
  public:
   Scrub(Disk& disk, WalWriter& wal, SnapshotFiles& snapshots)

@@ -79,6 +79,7 @@ void SnapshotFiles::publish_now(const nopaxos::Prefix& prefix, ByteView contents
 
 void SnapshotFiles::make_latest(std::shared_ptr<SnapshotFile> snapshot) {
   latest_ = std::move(snapshot);
+  damaged_ = false;
   open_.push_back(latest_);
 }
 

@@ -34,6 +34,8 @@ class SnapshotFiles final : public nopaxos::SnapshotStore {
   void blank_spare(const std::string& file);
 
   [[nodiscard]] std::shared_ptr<nopaxos::Snapshot> latest() override { return latest_; }
+  void note_damage() override { damaged_ = true; }
+  [[nodiscard]] bool is_damaged() const override { return damaged_; }
   [[nodiscard]] double scale_for(std::uint64_t size) const override {
     return layout_.scale_for(size);
   }
@@ -74,6 +76,7 @@ class SnapshotFiles final : public nopaxos::SnapshotStore {
   std::vector<std::string> corrupt_;
   SnapshotNumber number_;  // The highest in use.
   std::shared_ptr<SnapshotFile> latest_;
+  bool damaged_ = false;
   std::vector<std::weak_ptr<SnapshotFile>> open_;  // Their files must not be reused.
 
   std::optional<Draft> draft_;

@@ -134,6 +134,7 @@ void WalWriter::poll(double scale) {
       disk_.set_marker(done.marker);  // First, since a vote may follow from synced().
     synced_ = done.marker.write;
     marked_segment_ = done.segment;
+    replaced_through_ = std::min(replaced_through_, done.keep);
   }
   for (; !unsynced_.empty() && unsynced_.front().write <= synced_; unsynced_.pop_front()) {
     index_.note_synced(std::move(unsynced_.front().frame));
@@ -144,6 +145,7 @@ void WalWriter::poll(double scale) {
 // Entries that a view change has dropped need no snapshot. Otherwise a WAL full of them could
 // neither take the entries that replace them nor be trimmed.
 void WalWriter::note_synced_end() {
+  synced_oldest_ = end_.segments.front().number;
   if (std::exchange(highest_, last_) > last_) {
     for (Segment& segment : end_.segments) segment.highest = std::min(segment.highest, last_);
   }
@@ -158,7 +160,8 @@ void WalWriter::trim(Slot slot) {
 void WalWriter::count_trimmed_segments() {
   for (; trimmed_segments_ < end_.segments.size(); ++trimmed_segments_) {
     const Segment& segment = end_.segments[trimmed_segments_];
-    if (segment.number >= marked_segment_ || segment.highest > trimmed_) return;
+    const bool is_superseded = segment.number <= replaced_ && replaced_through_ <= trimmed_;
+    if (segment.number >= marked_segment_ || (segment.highest > trimmed_ && !is_superseded)) return;
   }
 }
 
@@ -181,8 +184,8 @@ nopaxos::WriteNumber WalWriter::write(const HardState& hard_state, Slot keep, En
 
   Ticket ticket;
   while (!head.completes_write) ticket = disk_.submit(Lane::kWal, next_frame(head, entries));
-  in_flight_.push_back(
-      {ticket, marker_for(hard_state), end_.segments.back().number, trust_ == Trust::kVerified});
+  in_flight_.push_back({ticket, marker_for(hard_state), keep, end_.segments.back().number,
+                        trust_ == Trust::kVerified});
   return end_.write;
 }
 
@@ -260,8 +263,9 @@ void WalWriter::blank_spare(const std::string& file) {
 }
 
 void WalWriter::replace_files() {
+  check(ready(), "every write that ends after this begins in a new segment");
   replaced_ = end_.segments.back().number;
-  replaced_by_ = last_.next();
+  replaced_through_ = last_;
 }
 
 // Each replacement can retire two more segments, which space() leaves out. Once there are many, a
@@ -269,11 +273,12 @@ void WalWriter::replace_files() {
 bool WalWriter::is_replacing_files() const {
   const bool many = retired_.size() * layout_.segment_bytes > layout_.wal_bound(scale_) / 2;
   const Segment& oldest = many ? retired_.front() : end_.segments.front();
-  return awaited_snapshot() || oldest.number <= replaced_;
+  return oldest.number <= replaced_;
 }
 
-std::optional<Slot> WalWriter::awaited_snapshot() const {
-  return trimmed_ < replaced_by_ ? std::optional(replaced_by_) : std::nullopt;
+std::optional<Slot> WalWriter::damaged_through() const {
+  // The header that drops the last of them counts only once it is synced.
+  return synced_oldest_ <= replaced_ ? std::optional(replaced_through_) : std::nullopt;
 }
 
 // One segment ends the writes to those that are replaced, and another's header frees them.

@@ -46,11 +46,10 @@ class WalWriter final : public nopaxos::Wal {
   [[nodiscard]] std::uint64_t file_bytes() const { return pool_.bytes(); }  // Spares included.
   // Zeroes the file's header, unless the file is no longer a spare.
   void blank_spare(const std::string& file);
-  // Drops every present segment as soon as a new snapshot allows.
+  // Drops every present segment as soon as a snapshot or later writes hold all that it does. No
+  // write may be under way.
   void replace_files();
   [[nodiscard]] bool is_replacing_files() const;
-  // The slot that this snapshot must reach, until one does.
-  [[nodiscard]] std::optional<nopaxos::Slot> awaited_snapshot() const;
 
   [[nodiscard]] bool ready() const override { return in_flight_.empty(); }
   nopaxos::WriteNumber write(const nopaxos::HardState& hard_state, nopaxos::Slot keep,
@@ -59,12 +58,14 @@ class WalWriter final : public nopaxos::Wal {
   [[nodiscard]] nopaxos::WriteNumber synced() const override { return synced_; }
   void trim(nopaxos::Slot slot) override;
   [[nodiscard]] nopaxos::WalSpace space() const override;
+  [[nodiscard]] std::optional<nopaxos::Slot> damaged_through() const override;
 
  private:
   using Entries = std::span<const nopaxos::LoggedEntry* const>;
   struct InFlight {
     Ticket ticket;
     Marker marker;
+    nopaxos::Slot keep;
     SegmentNumber segment;  // Where its last frame is.
     bool verified = false;  // Otherwise it does not move the marker.
   };
@@ -112,13 +113,14 @@ class WalWriter final : public nopaxos::Wal {
   std::deque<InFlight> in_flight_;
   nopaxos::WriteNumber synced_;
   SegmentNumber marked_segment_;  // Holds the write that the marker names, so it must stay.
+  SegmentNumber synced_oldest_;   // Where a restart would begin to read.
   nopaxos::MarkedLog log_;        // After the latest write that had entries, in any run.
   nopaxos::Slot trimmed_;
   nopaxos::Slot last_;                 // Of the log, after the latest write.
   nopaxos::Slot highest_{UINT64_MAX};  // No segment's `highest` is later.
   std::size_t trimmed_segments_ = 0;   // At the front. The next segment's header will free them.
-  SegmentNumber replaced_;             // This and all earlier ones are to go,
-  nopaxos::Slot replaced_by_;          // once a snapshot reaches this slot.
+  SegmentNumber replaced_;             // This and all earlier ones are to go.
+  nopaxos::Slot replaced_through_;     // Later segments hold all the log after this slot.
   Bytes encoded_;                      // Kept for its capacity.
 };
 

@@ -124,6 +124,40 @@ class Disks : public Running {
     }
     return true;
   }
+  // A leader goes on to run slots that are never committed. A follower is never elected.
+  std::uint8_t start_and_leave_one_replica(bool leader) {
+    config.protocol.failure_timeout = 1s;
+    start();
+    hold_printer();
+    write_several_segments();
+    std::this_thread::sleep_for(2s);  // The latest pages are read back.
+    const std::uint8_t leads = await_committed_on(5).leader().value();
+    const std::uint8_t left = leader ? leads : (leads + 1) % 5;
+    for (std::uint8_t step = 1; step <= 5; ++step) {
+      const std::uint8_t replica = (leads + step) % 5;
+      if (replica != left) cluster->kill(replica_member(replica));
+    }
+    if (leader)
+      await_status_of(left,
+                      [](const auto& it) { return it.executed > it.hard_state.sync_point + 8; });
+    return left;
+  }
+  ClusterStatus await_status_of(std::uint8_t replica, auto holds) {
+    return cluster->await(
+        [&](const ClusterStatus& it) {
+          return it.replicas[replica] && holds(it.replicas[replica]->status);
+        },
+        60s);
+  }
+  bool is_mended_after(std::uint8_t replica, const std::function<void()>& damage) {
+    const storage::SegmentNumber before = newest_segment(replica).number;
+    damage();
+    return eventually([&] {
+      if (newest_segment(replica).oldest <= before) return false;
+      const std::optional report = cluster->status().replicas[replica];
+      return report && !report->status.damaged;
+    });
+  }
   std::ptrdiff_t lost_disks_after_a_restart() {
     stop_replicas();
     start_replicas();
@@ -277,21 +311,34 @@ TEST_F(Disks, ASparesHeaderThatIsOverwrittenAgainStopsNoReplica) {
   EXPECT_EQ(await_health().replicas[0]->process.pid, before.replicas[0]->process.pid);
 }
 
-// The snapshot that would mend the WAL waits until a further slot is committed.
-TEST_F(Disks, BytesThatAreOverwrittenDuringAnOutageAreMended) {
-  start();
-  hold_printer();
-  write_several_segments();
-  std::this_thread::sleep_for(2s);  // The latest pages are read back.
-  await_committed_on(5);
-  for (const std::uint8_t replica : {1, 2, 3, 4}) cluster->kill(replica_member(replica));
-  damage_printers_entry(0);
+// It has run slots that nobody will commit, so it can publish no snapshot.
+TEST_F(Disks, ALeadersEntriesThatAreOverwrittenDuringAnOutageAreMended) {
+  const std::uint8_t leader = start_and_leave_one_replica(/*leader=*/true);
+  ASSERT_TRUE(is_mended_after(leader, [&] { damage_printers_entry(leader); }));
+  EXPECT_EQ(lost_disks_after_a_restart(), 0);
+  EXPECT_TRUE(printer_is_held());
+}
+
+TEST_F(Disks, EntriesThatHaveLeftMemoryAndASnapshotAreMendedDuringAnOutage) {
+  config.layout.resident_log_bytes = 0;
+  const std::uint8_t follower = start_and_leave_one_replica(/*leader=*/false);
+  ASSERT_TRUE(is_mended_after(follower, [&] { damage_printers_entry(follower); }));
+  ASSERT_TRUE(
+      is_mended_after(follower, [&] { overwrite(follower, "snapshot-000", storage::kPage); }));
+  EXPECT_EQ(lost_disks_after_a_restart(), 0);
+  EXPECT_TRUE(printer_is_held());
+}
+
+// Only a snapshot could stand in for those entries, and a leader's state is ahead of the commits.
+TEST_F(Disks, ALeadersEntriesThatHaveLeftMemoryAreMendedDuringAnOutage) {
+  config.layout.resident_log_bytes = 0;
+  const std::uint8_t leader = start_and_leave_one_replica(/*leader=*/true);
+  damage_printers_entry(leader);
+  const ClusterStatus damaged = await_status_of(leader, [](const auto& it) { return it.damaged; });
+  EXPECT_THAT(diagnose(damaged, config),
+              testing::Contains(testing::Field(&Finding::problem, HasSubstr("has damaged files"))));
   std::this_thread::sleep_for(4s);
-  cluster->kill(replica_member(0));
-  cluster->start(replica_member(0));
-  const ClusterStatus after =
-      cluster->await([](const ClusterStatus& status) { return status.replicas[0].has_value(); });
-  KNOWN_ISSUE(after.replicas[0]->status.hard_state.trust != nopaxos::Trust::kLost);
+  KNOWN_ISSUE(lost_disks_after_a_restart() == 0);
 }
 
 TEST_F(Disks, ThreeDamagedDisksSayWhatTheyLackAndAreRepairedByOnePeer) {

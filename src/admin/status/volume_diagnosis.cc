@@ -7,7 +7,15 @@ namespace tidelock::server {
 std::vector<Finding> diagnose_volumes(const ClusterStatus& status) {
   std::vector<Finding> findings;
   for (std::size_t index = 0; index < status.replicas.size(); ++index) {
-    if (!status.replicas[index] || !status.replicas[index]->volume) continue;
+    if (!status.replicas[index]) continue;
+    if (status.replicas[index]->status.damaged) {
+      findings.push_back(
+          {fmt::format("replica {} has damaged files, and is replacing them from its memory",
+                       index),
+           "do not stop it before it has; if this lasts, start the replicas that are down, and "
+           "check its disk"});
+    }
+    if (!status.replicas[index]->volume) continue;
     const auto [free, wanted] = *status.replicas[index]->volume;
     if (free >= wanted) continue;
     findings.push_back(

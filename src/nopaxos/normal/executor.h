@@ -28,6 +28,9 @@ class Executor {
   // Rebuilds the state, if it has run beyond a sync point that has stood still for as long as an
   // outage. It is out of step until then, which for a large state is many seconds.
   void undo_speculation();
+  [[nodiscard]] bool sync_point_stands() const {
+    return context_.now() - committed_at_ >= context_.timing().outage;
+  }
   void answer(const ResultsRequest& request);
   void compare(ReplicaIndex from, const StateFingerprint& theirs) { check_.receive(from, theirs); }
   [[nodiscard]] const StateCheck& state_check() const { return check_; }

@@ -57,7 +57,7 @@ std::optional<SnapshotOffer> SnapshotDonor::lend(ReplicaIndex borrower, Slot at_
   std::shared_ptr<Snapshot> latest = snapshots_.latest();
   if (!latest || latest->prefix().mark.slot < at_least) return std::nullopt;
   Loan& loan = loans_[borrower];
-  if (!loan.snapshot || loan.snapshot->prefix() != latest->prefix()) {
+  if (loan.snapshot != latest) {
     loan = {SnapshotId{context_.entropy()}, std::move(latest)};
   }
   loan.used_at = context_.now();
@@ -74,8 +74,7 @@ std::optional<Bytes> SnapshotDonor::read(ReplicaIndex borrower, SnapshotId id,
   loan.used_at = context_.now();
   if (!loan.snapshot->prefetch(chunk * kChunkBytes, kChunkBytes)) return std::nullopt;
   std::optional<Bytes> bytes = loan.snapshot->read(chunk * kChunkBytes, kChunkBytes);
-  // The state in memory is sound, so a new snapshot repairs the disk.
-  if (!bytes) snapshotter_.hurry();
+  if (!bytes && loan.snapshot == snapshots_.latest()) snapshots_.note_damage();
   return bytes;
 }
 

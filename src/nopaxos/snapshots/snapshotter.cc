@@ -69,13 +69,23 @@ bool Snapshotter::can_take_one() const {
          executor_.mark().slot <= log_store_.sync_point();
 }
 
+// The state in memory is sound, so a snapshot of it stands in for damaged files. It waits to cover
+// all the damaged entries, but only while slots are being committed.
+bool Snapshotter::mends_damage() const {
+  const Slot slot = executor_.mark().slot;
+  const Slot covered = log_store_.snapshot_slot();
+  if (snapshots_.is_damaged()) return slot >= covered;
+  const Slot damaged = log_store_.last_damaged();
+  return std::min(slot, damaged) > covered && (slot >= damaged || executor_.sync_point_stands());
+}
+
 bool Snapshotter::is_due() const {
   const Slot slot = executor_.mark().slot;
-  if (!executor_.can_begin_snapshot() || slot <= log_store_.snapshot_slot()) return false;
+  if (!executor_.can_begin_snapshot()) return false;
+  if (mends_damage()) return true;
+  if (slot <= log_store_.snapshot_slot()) return false;
   if (hurried_) return true;
   const Log& log = log_store_.log();
-  // The state in memory is sound, so a snapshot of it stands in for damaged entries.
-  if (log.last_damaged() > log_store_.snapshot_slot() && log.last_damaged() <= slot) return true;
   // A lift from version 1 is finished once no replica needs the limits in its file.
   if (log.holds_version_1_state() && !log_store_.sheds_version_1() &&
       log.config_at(slot).version > kVersion1) {

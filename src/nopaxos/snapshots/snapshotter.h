@@ -32,6 +32,7 @@ class Snapshotter {
  private:
   enum class Stage { kIdle, kWriting, kAwaitingSync, kPublishing };
 
+  [[nodiscard]] bool mends_damage() const;
   [[nodiscard]] bool is_due() const;
   [[nodiscard]] std::uint64_t unscaled_threshold() const;
   [[nodiscard]] bool last_is_old() const;

@@ -222,6 +222,24 @@ void LogStore::rewind(Slot keep) {
   must_write_ = true;
 }
 
+Slot LogStore::last_damaged() const {
+  return std::max(log_.last_damaged(), wal_.damaged_through().value_or(Slot{}));
+}
+
+bool LogStore::is_damaged() const {
+  return wal_.damaged_through() || log_.last_damaged() > snapshot_slot_;
+}
+
+void LogStore::rewrite_damaged() {
+  const std::optional<Slot> damaged = wal_.damaged_through();
+  if (!damaged || !wal_.ready()) return;
+  if (*damaged > snapshot_slot_) {
+    if (last_evicted_ > snapshot_slot_) return;
+    written_ = std::min(written_, snapshot_slot_);
+  }
+  must_write_ = true;
+}
+
 WriteNumber LogStore::last_needed() const {
   const WriteNumber begun = in_flight_.empty() ? durable_.number : in_flight_.back().number;
   return must_write_ || written_ != log_.end() ? begun.next() : begun;

@@ -72,6 +72,13 @@ class LogStore {
   // are not kept as a tail: only a replica whose file has the limits of version 1 can execute them.
   [[nodiscard]] bool sheds_version_1() const;
 
+  // The last slot whose entry may be damaged on the disk, by the scrub or by a read for a peer.
+  [[nodiscard]] Slot last_damaged() const;
+  [[nodiscard]] bool is_damaged() const;  // A restart would meet that damage.
+  // The next write takes the WAL a step toward dropping its damaged files. It has the entries that
+  // only they hold, if those are all in memory.
+  void rewrite_damaged();
+
   void note_syncs();
   void write();
 

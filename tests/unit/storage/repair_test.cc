@@ -165,8 +165,10 @@ TEST(Repair, TheHeaderOfASegmentThatTheLogStillNeedsTakesNoPeer) {
   int alarms = 0;
   for (int step = 1; step <= 100; ++step) {
     alarms += machine.storage->scrub(Instant(step * 1h)) ? 1 : 0;
-    machine.write(machine.log.size(), machine.storage->awaited_snapshot() ? 1 : 0);
-    if (!machine.storage->awaited_snapshot()) continue;
+    const bool awaits_snapshot =
+        machine.wal().damaged_through() > machine.snapshots().latest()->prefix().mark.slot;
+    machine.write(machine.log.size(), awaits_snapshot ? 1 : 0);
+    if (!awaits_snapshot) continue;
     machine.snapshots().begin(machine.log.back().prefix);
     machine.snapshots().append("state");
     machine.snapshots().publish();

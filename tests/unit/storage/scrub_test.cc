@@ -25,11 +25,31 @@ class Scrubbing : public Machine {
   void run(int steps, std::size_t entries = 0) {
     for (; steps > 0; --steps) {
       scrub();
-      begin_append(storage->awaited_snapshot() ? 1 : entries);
+      begin_append(awaits_snapshot() ? 1 : entries);
       settle();
       synced = last;
-      if (storage->awaited_snapshot()) snapshot(last, state());
+      if (awaits_snapshot()) snapshot(last, state());
     }
+  }
+  bool awaits_snapshot() {
+    return snapshots().is_damaged() || wal().damaged_through() > snapshot_slot();
+  }
+  Slot snapshot_slot() { return snapshots().latest()->prefix().mark.slot; }
+  // As in an outage: no new entry and no snapshot, only the `log` after the snapshot once more.
+  void rewrite(const std::vector<LoggedEntry>& log) {
+    while (alarms == 0) scrub();
+    while (const std::optional damaged = wal().damaged_through()) {
+      *damaged > snapshot_slot() ? write_to(wal(), hard_state_in(1), snapshot_slot(), log)
+                                 : begin_append(0);
+      settle();
+    }
+  }
+  std::vector<LoggedEntry> log_after_restart() {
+    restart();
+    wal().trim(snapshot_slot());
+    std::erase_if(recovered.entries,
+                  [&](const LoggedEntry& it) { return it.prefix.mark.slot <= snapshot_slot(); });
+    return recovered.entries;
   }
   void overwrite(const std::string& file, std::uint64_t offset) {
     const std::uint64_t start = offset / kPage * kPage;
@@ -144,6 +164,46 @@ TEST(Scrub, APowerCutAtAnyWriteLosesNothingWhileSparesAreMended) {
     ASSERT_EQ(machine.start(), is_mended ? Trust::kUnproven : Trust::kLost) << writes;
     ASSERT_GE(machine.recovered_end(), machine.synced) << writes;
   }
+}
+
+std::vector<nopaxos::Entry> entries_of(const std::vector<LoggedEntry>& log) {
+  std::vector<nopaxos::Entry> entries;
+  for (const LoggedEntry& logged : log) entries.push_back(logged.entry);
+  return entries;
+}
+
+TEST(Scrub, TheLogWrittenAgainMendsEverySegmentWithoutASnapshot) {
+  Scrubbing machine;
+  const std::vector log = machine.log_after_restart();
+  ASSERT_EQ(log.size(), 20);
+  for (const std::string& file : machine.segments()) machine.overwrite(file, kHeaderBytes + 40);
+  machine.rewrite(log);
+  EXPECT_EQ(entries_of(machine.log_after_restart()), entries_of(log));
+  EXPECT_EQ(machine.recovered.hard_state.trust, Trust::kVerified) << machine.doubt();
+}
+
+// The alarm is false here, so the earlier segments must stay in force until the new ones are whole.
+TEST(Scrub, APowerCutAtAnyWriteLosesNothingWhileTheLogIsWrittenAgain) {
+  int finished = 0;
+  for (std::size_t writes = 0; writes < 200; ++writes) {
+    Scrubbing machine(writes);
+    const std::vector log = machine.log_after_restart();
+    const std::string newest = machine.segments().back();
+    machine.overwrite(newest, kHeaderBytes + 40);
+    while (machine.alarms == 0) machine.scrub();
+    machine.overwrite(newest, kHeaderBytes + 40);
+    machine.disk.fail_after(writes / 5);
+    try {
+      machine.rewrite(log);
+      ++finished;
+    } catch (const Error&) {
+      // The power is cut at this write.
+    }
+    machine.cut_power();
+    ASSERT_EQ(machine.start(), Trust::kUnproven) << writes << machine.doubt();
+    ASSERT_EQ(entries_of(machine.log_after_restart()), entries_of(log)) << writes;
+  }
+  EXPECT_THAT(finished, testing::AllOf(testing::Gt(0), testing::Lt(200)));
 }
 
 TEST(Scrub, RepeatedDamageDoesNotPileUpSegmentsThatTheLogStillNeeds) {

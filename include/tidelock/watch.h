@@ -47,6 +47,7 @@ struct Change {
   // These two need cluster version 4. See "Why a lease ended" in docs/audit.md.
   bool preempted = false;  // A revocation that a preemptor made.
   Millis unrenewed{};      // For an expiry, the lease time since the last renewal; or else zero.
+  bool revoked = false;    // A release or an expiry of a revoked lease. It needs cluster version 5.
 };
 
 struct Changes {

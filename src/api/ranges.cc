@@ -13,17 +13,18 @@ Holder holder_in(const leases::HolderRecord& record) {
   return holder;
 }
 
-Change change_in(const leases::ChangeRecord& record, leases::Circumstances circumstances) {
+Change change_in(const leases::ChangeRecord& record, ByteView encoded) {
   static_assert(static_cast<int>(Change::Kind::kUncordoned) ==
                 static_cast<int>(leases::Event::kLast));
   const leases::ChangeView& change = record.change;
   const leases::Actor actor = leases::decode_actor(record.who);
+  const auto circumstances = leases::circumstances_in(encoded).value_or(leases::Circumstances{});
   return {change.revision.value,     static_cast<Change::Kind>(event_of(change)),
           std::string(change.name),  change.token.value,
           replaced_by(change).value, std::string(change.value),
           to_public(actor),          actor.in_gang,
           actor.value_only,          circumstances.preempted,
-          circumstances.unrenewed};
+          circumstances.unrenewed,   leases::is_revoked_end(encoded)};
 }
 
 void add_record(std::vector<NameInfo>& names, const leases::HolderRecord& record) {
@@ -50,8 +51,7 @@ Changes changes_in(const leases::Piece& piece) {
   Changes result{.through = leases::revision_at(piece.through).value};
   leases::for_each_record(piece.records, [&](ByteView encoded) {
     if (const std::optional record = leases::decode_change(encoded)) {
-      result.changes.push_back(
-          change_in(*record, leases::circumstances_in(encoded).value_or(leases::Circumstances{})));
+      result.changes.push_back(change_in(*record, encoded));
     }
   });
   return result;

@@ -104,7 +104,10 @@ Result<Found> search(const std::string& prefix, const Viewer& viewer, const Sigh
 
 Result<std::vector<trail::Tenure>> holders_of(const std::string& name, const Viewer& viewer,
                                               const Sighting& sighting, Instant deadline) {
-  return trail::recent_tenures(engine_for(viewer, sighting), {.name = name, .deadline = deadline});
+  Result<trail::RecentTenures> recent =
+      trail::recent_tenures(engine_for(viewer, sighting), {.name = name, .deadline = deadline});
+  if (!recent) return recent.failure();
+  return std::move(recent->tenures);
 }
 
 }  // namespace tidelock::monitor

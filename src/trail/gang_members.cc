@@ -61,6 +61,7 @@ bool follows(const Tenure& member, const Tenure& lease) {
 Tenure in_place_of_member(const Tenure& lease, const std::string& gang) {
   Tenure tenure = lease;
   tenure.holder = {{"gang_token", token_of(lease)}};
+  tenure.earlier_values.clear();
   for (const char* key : {"principal", "host", "in_transfer"}) {
     if (lease.holder.contains(key)) tenure.holder[key] = lease.holder[key];
   }
@@ -82,7 +83,7 @@ void add_holders(const Life& life, const std::string& gang, std::vector<Tenure>&
       shown = shown.subspan(1);
     const bool keeps_token = previous != nullptr && token_of(*previous) == token_of(*lease);
     if (keeps_token && have_one_actor(*previous, *lease)) {
-      // The lease only got a new value.
+      // The lease was adopted by its own principal and host.
     } else if (!shown.empty() && follows(*shown.front(), *lease)) {
       out.push_back(*shown.front());
       shown = shown.subspan(1);
@@ -104,7 +105,8 @@ void add_holders(const Life& life, const std::string& gang, std::vector<Tenure>&
 
 NameHistory with_gangs_holders(const NameHistory& member,
                                const std::map<std::string, NameHistory>& leases) {
-  NameHistory whole{.covered = member.covered, .unsure = member.unsure};
+  NameHistory whole{
+      .covered = member.covered, .unsure = member.unsure, .has_hole = member.has_hole};
   std::map<std::string, Lives> gangs;
   for (auto tenure = member.tenures.begin(); tenure != member.tenures.end(); ++tenure) {
     const std::optional gang = tenure->gang();

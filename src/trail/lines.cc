@@ -81,6 +81,7 @@ void add_change(std::string& out, const Change& change) {
       .number("replaces", change.replaces)
       .flag("in_gang", change.in_gang)
       .flag("keeps_actor", change.keeps_actor)
+      .flag("revoked", change.revoked)
       .flag("preempted", change.preempted)
       .number("unrenewed_ms", change.unrenewed.count())
       .text("value", change.value)

@@ -1,6 +1,7 @@
 #include "trail/query.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -19,8 +20,17 @@ Json holder_in(const Json& line, bool is_ticket) {
   return holder;
 }
 
-void copy_actor(const Json& from, Json& to) {
-  for (const char* key : {"principal", "host"}) {
+using Keys = std::array<const char*, 2>;
+constexpr Keys kActor{"principal", "host"};
+constexpr Keys kValue{"value", "value_base64"};
+
+bool agree_on(const Keys& keys, const Json& one, const Json& other) {
+  return std::ranges::all_of(
+      keys, [&](const char* key) { return one.value(key, Json()) == other.value(key, Json()); });
+}
+
+void copy(const Keys& keys, const Json& from, Json& to) {
+  for (const char* key : keys) {
     if (from.contains(key)) {
       to[key] = from[key];
     } else {
@@ -28,6 +38,21 @@ void copy_actor(const Json& from, Json& to) {
     }
   }
 }
+
+void set_value(Tenure& tenure, const Json& line, WallTime from) {
+  tenure.earlier_values.push_back({from, tenure.holder});
+  copy(kValue, line, tenure.holder);
+}
+
+// The service flags a new value only if its actor differs from the holder's, to the second.
+bool only_sets_value(const Json& line, const Tenure& tenure) {
+  using std::chrono::floor, std::chrono::seconds;
+  return line.contains("keeps_actor") ||
+         (agree_on(kActor, line, tenure.holder) &&
+          floor<seconds>(time_in(line)) == floor<seconds>(tenure.from));
+}
+
+bool is_named(const Tenure& tenure) { return tenure.holder.contains("principal"); }
 
 // Goes through the marks and one name's lines. A run is a part of the trail with no gap. Its
 // changes show every holder that came or went, and a listing anywhere in it shows those that
@@ -39,7 +64,7 @@ class HistoryBuilder {
       run_->span.to = std::max(run_->span.to, gap_from);
       end_run();
     }
-    if (!run_) run_ = Run{{std::max(progress.time, progress.read_at), progress.time}};
+    if (!run_) begin_run({std::max(progress.time, progress.read_at), progress.time});
     run_->span.to = std::max(run_->span.to, progress.time);
     run_->is_listed = run_->is_listed || (kind == kListingEnds && run_->began_listing);
     run_->began_listing = run_->began_listing || kind == kListingBegins;
@@ -83,13 +108,22 @@ class HistoryBuilder {
     }
     for (const auto& [token, index] : open_) history_.tenures[index].surely_until = run_->span.to;
     if (run_->is_listed) history_.covered.push_back(run_->span);
-    open_.clear();
+    history_.has_hole = history_.has_hole || !run_->is_listed;
+    open_at_last_end_ = std::exchange(open_, {});
     seen_.clear();
     run_.reset();
   }
 
   NameHistory finish() {
     end_run();
+    for (std::size_t index = 0; index < history_.tenures.size(); ++index) {
+      Tenure& tenure = history_.tenures[index];
+      const auto open = open_at_last_end_.find(tenure.holder.at("token"));
+      const bool lasts = open != open_at_last_end_.end() && open->second == index;
+      if (lasts || tenure.ending.contains("ended")) continue;
+      tenure.ending["ended"] = "unknown";
+      tenure.ending["last_seen"] = leases::time_text(tenure.surely_until);
+    }
     std::ranges::stable_sort(history_.tenures, {}, &Tenure::surely_from);
     return std::move(history_);
   }
@@ -101,6 +135,11 @@ class HistoryBuilder {
     bool is_listed = false;
     std::vector<std::size_t> ended_members;  // Indexes of tenures, since the last listing.
   };
+
+  void begin_run(Span span) {
+    history_.has_hole = std::exchange(has_had_run_, true);
+    run_ = Run{span};
+  }
 
   [[nodiscard]] WallTime began() const { return run_ ? run_->span.from : WallTime::max(); }
 
@@ -122,15 +161,20 @@ class HistoryBuilder {
     return history_.tenures[open_[token] = latest_[token]];
   }
 
-  void update(Token token, Json line) {
-    if (line.contains("keeps_actor")) copy_actor(tenure_of(token).holder, line);
+  void update(Token token, const Json& line) {
+    if (Tenure& tenure = tenure_of(token); only_sets_value(line, tenure)) {
+      return set_value(tenure, line, time_in(line));
+    }
     end(token, line);
     begin(line, false);
   }
 
   void add_listed(const Json& line) {
     add_listed_holder(line);
-    Json& ending = history_.tenures[latest_[line.at("token")]].ending;
+    note_revocation(line, history_.tenures[latest_[line.at("token")]].ending);
+  }
+
+  static void note_revocation(const Json& line, Json& ending) {
     if (line.contains("revoked") && !ending.contains("revoked_at")) ending["revoked"] = true;
   }
 
@@ -139,7 +183,12 @@ class HistoryBuilder {
     const bool is_ticket = line.at("holder") == "ticket";
     if (seen_.contains(token)) return name_holder(seen_[token], line, is_ticket);
     const bool is_known = latest_.contains(token);  // From before a gap, which may hide an update.
-    if (is_known && history_.tenures[latest_[token]].holder == holder_in(line, is_ticket)) {
+    if (is_known && agree_on(kActor, history_.tenures[latest_[token]].holder, line)) {
+      Tenure& known = history_.tenures[latest_[token]];
+      if (!agree_on(kValue, known.holder, line)) {
+        set_value(known, Json::object(), known.surely_until);
+        set_value(known, line, began());
+      }
       return seen_[token].push_back(open_[token] = latest_[token]);
     }
     Tenure& tenure = begin(line, is_ticket);
@@ -150,14 +199,16 @@ class HistoryBuilder {
   // Of a token's tenures, those before its first grant or adoption in this run lack their actor.
   void name_holder(const std::vector<std::size_t>& indexes, const Json& line, bool is_ticket) {
     std::vector<Tenure>& all = history_.tenures;
-    const auto named = std::ranges::find_if(
-        indexes, [&](std::size_t index) { return all[index].holder.contains("principal"); });
+    const auto named =
+        std::ranges::find_if(indexes, [&](std::size_t index) { return is_named(all[index]); });
     if (named == indexes.begin()) return;
     if (named != indexes.end() && time_in(line) + 1s > all[*named].from) return;
-    all[indexes.front()].from = time_in(line);
-    if (indexes.size() == 1) all[indexes.front()].holder = holder_in(line, is_ticket);
-    for (auto index = indexes.begin(); index != named; ++index)
-      copy_actor(line, all[*index].holder);
+    Tenure& first = all[indexes.front()];
+    first.from = time_in(line);
+    // A listing may be behind the values that the changes have shown.
+    Json holder = holder_in(line, is_ticket);
+    if (indexes.size() > 1 || !first.earlier_values.empty()) copy(kValue, first.holder, holder);
+    first.holder = std::move(holder);
   }
 
   void end(Token token, const Json& line) {
@@ -165,9 +216,9 @@ class HistoryBuilder {
     const std::string kind = line.at("change");
     tenure.until = tenure.surely_until = time_in(line);
     tenure.ending["ended"] = kind == "granted" ? "redeemed" : kind;
-    if (const Millis unrenewed(line.value("unrenewed_ms", Millis::rep{0})); unrenewed > 0ms)
-      tenure.ending["last_renewed"] = leases::time_text(tenure.until - unrenewed);
-    for (const char* key : {"principal", "host"}) {
+    if (line.contains("unrenewed_ms")) tenure.ending["unrenewed_ms"] = line["unrenewed_ms"];
+    note_revocation(line, tenure.ending);
+    for (const char* key : kActor) {
       if (kind == "expired" && line.contains(key)) tenure.holder.emplace(key, Json(line[key]));
     }
     if (run_ && line.contains("in_gang")) run_->ended_members.push_back(open_[token]);
@@ -176,6 +227,8 @@ class HistoryBuilder {
 
   NameHistory history_;
   std::optional<Run> run_;
+  bool has_had_run_ = false;
+  std::map<Token, std::size_t> open_at_last_end_;  // `open_`, as the last run ended.
   std::map<Token, Token> first_tokens_;
   std::map<Token, std::size_t> latest_;  // The index of each token's last tenure.
   std::map<Token, std::size_t> open_;    // Those that this run has shown, and not their end.
@@ -261,18 +314,26 @@ std::vector<Tenure> NameHistory::at(WallTime time) const {
     if (tenure.surely_until < tenure.surely_from) return false;  // It ended before its run began.
     return tenure.surely_from == time || (tenure.surely_from < time && time < tenure.surely_until);
   });
+  for (Tenure& tenure : found) {
+    const auto then =
+        std::ranges::upper_bound(tenure.earlier_values, time, {}, &Tenure::EarlierValue::until);
+    if (then != tenure.earlier_values.end()) copy(kValue, then->holder, tenure.holder);
+  }
   return found;
+}
+
+bool NameHistory::is_complete() const {
+  return !has_hole && unsure.empty() && std::ranges::all_of(tenures, is_named);
 }
 
 bool NameHistory::covers(WallTime time) const {
   const auto is_around = [&](Span span) { return span.from < time && time < span.to; };
-  const auto is_named = [](const Tenure& tenure) { return tenure.holder.contains("principal"); };
   const auto touches = [&](Span span) { return span.from <= time && time <= span.to; };
   return std::ranges::any_of(covered, is_around) && std::ranges::none_of(unsure, touches) &&
          std::ranges::all_of(at(time), is_named);
 }
 
-std::vector<Tenure> tenures_in(const std::vector<Change>& changes, const NameInfo& info) {
+std::vector<Tenure> tenures_in(const std::deque<Change>& changes, const NameInfo& info) {
   HistoryBuilder builder;
   std::string line;
   builder.on_mark(kListingBegins, {}, {});

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <iterator>
+#include <set>
 
 #include "api/calls.h"
 #include "net/clock.h"
@@ -29,11 +30,32 @@ Result<NameInfo> with_all_holders(Client& client, const RecentQuery& query) {
   return past_deadline();
 }
 
-Result<std::vector<Change>> changes_between(Client& client, const RecentQuery& query,
-                                            Revision after, Revision end) {
+struct RecentChanges {
+  std::deque<Change> changes;
+  bool lacks_earlier = false;
+
+  // Only a lease's latest value is shown, so a run of values takes the room of one.
+  void add(Change change) {
+    const bool repeats = !changes.empty() && changes.back().keeps_actor && change.keeps_actor &&
+                         changes.back().token == change.token;
+    if (repeats) changes.pop_back();
+    changes.push_back(std::move(change));
+    if (changes.size() <= kMostChanges) return;
+    changes.pop_front();
+    lacks_earlier = true;
+  }
+};
+
+Result<leases::HistoryGone> kept_history(api::Engine& engine, const RecentQuery& query) {
+  const leases::Request beyond = leases::Watch{query.name, leases::Revision{UINT64_MAX}};
+  return api::plain_call<leases::HistoryGone>(engine, beyond).wait();
+}
+
+Result<RecentChanges> changes_between(Client& client, const RecentQuery& query, Revision after,
+                                      Revision end) {
   Result<Watch> watch = client.watch(query.name, {.after = after}).wait();
   if (!watch) return watch.failure();
-  std::deque<Change> found;
+  RecentChanges found{.lacks_earlier = after > 0};
   while (watch->revision() < end) {
     if (net::now() >= query.deadline) return past_deadline();
     Result<Changes> news = watch->next(20ms).wait();
@@ -41,19 +63,17 @@ Result<std::vector<Change>> changes_between(Client& client, const RecentQuery& q
     for (Change& change : news->changes) {
       const bool is_asked_for =
           !query.token || change.token == query.token || change.replaces == query.token;
-      if (change.name == query.name && is_asked_for) found.push_back(std::move(change));
-      if (found.size() > kMostChanges) found.pop_front();
+      if (change.name == query.name && is_asked_for) found.add(std::move(change));
     }
   }
-  return std::vector(found.begin(), found.end());
+  return found;
 }
 
 // A busy cluster forgets its oldest changes while they are read, so each further try skips more.
-Result<std::vector<Change>> recent_changes(api::Engine& engine, Client& client,
-                                           const RecentQuery& query) {
+Result<RecentChanges> recent_changes(api::Engine& engine, Client& client,
+                                     const RecentQuery& query) {
   for (unsigned sixteenths = 0;; sixteenths = std::max(2 * sixteenths, 1U)) {
-    const leases::Request beyond = leases::Watch{query.name, leases::Revision{UINT64_MAX}};
-    Result<leases::HistoryGone> kept = api::plain_call<leases::HistoryGone>(engine, beyond).wait();
+    Result<leases::HistoryGone> kept = kept_history(engine, query);
     if (!kept) return kept.failure();
     const Revision skipped = lead(kept->newest, kept->earliest) / 16 * sixteenths;
     auto changes =
@@ -63,23 +83,47 @@ Result<std::vector<Change>> recent_changes(api::Engine& engine, Client& client,
   }
 }
 
+// `get` hides a lease that has ended before its change is recorded, as in a mass expiry.
+void note_unrecorded_ends(std::vector<Tenure>& tenures, const NameInfo& info,
+                          const std::deque<Change>& changes, Revision listed_after) {
+  std::set<Token> may_last;
+  for (const Holder& holder : info.holders) may_last.insert(holder.token);
+  for (const Change& change : changes) {
+    if (change.revision > listed_after) may_last.insert(change.token);
+  }
+  for (Tenure& tenure : tenures) {
+    if (!may_last.contains(tenure.holder.at("token"))) tenure.ending.emplace("ended", "unknown");
+  }
+}
+
 }  // namespace
 
-Result<std::vector<Tenure>> recent_tenures(const std::shared_ptr<api::Engine>& engine,
-                                           const RecentQuery& query) {
+Result<RecentTenures> recent_tenures(const std::shared_ptr<api::Engine>& engine,
+                                     const RecentQuery& query) {
   Client client(engine);
+  Result<leases::HistoryGone> before = kept_history(*engine, query);
+  if (!before) return before.failure();
   Result<NameInfo> info = with_all_holders(client, query);
   if (!info) return info.failure();
-  Result<std::vector<Change>> changes = recent_changes(*engine, client, query);
-  if (!changes) return changes.failure();
+  Result<RecentChanges> recent = recent_changes(*engine, client, query);
+  if (!recent) return recent.failure();
 
-  std::vector tenures = tenures_in(changes.value(), info.value());
+  std::vector tenures = tenures_in(recent->changes, info.value());
+  note_unrecorded_ends(tenures, info.value(), recent->changes, before->newest.value);
   std::erase_if(tenures, [&](const Tenure& each) {
     return query.token && each.holder.at("token") != *query.token;
   });
   tenures.erase(tenures.begin(),
                 tenures.end() - static_cast<std::ptrdiff_t>(std::min(query.last, tenures.size())));
-  return tenures;
+  // Whoever began after the first of these is among the changes too.
+  const auto began_it = [&](const Change& change) {
+    const bool is_new =
+        change.kind == Change::Kind::kGranted || change.kind == Change::Kind::kTransferred;
+    return is_new && tenures.front().holder.at("token") == change.token;
+  };
+  const bool has_all = !tenures.empty() && (query.token || tenures.size() == query.last) &&
+                       std::ranges::any_of(recent->changes, began_it);
+  return RecentTenures{std::move(tenures), has_all || !recent->lacks_earlier};
 }
 
 }  // namespace tidelock::trail

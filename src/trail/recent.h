@@ -19,8 +19,13 @@ struct RecentQuery {
   Instant deadline = kNever;  // It fails as not executed if it has not read all changes by then.
 };
 
-// The last holders, oldest first. It blocks, and closes `engine` when it is done.
-[[nodiscard]] Result<std::vector<Tenure>> recent_tenures(const std::shared_ptr<api::Engine>& engine,
-                                                         const RecentQuery& query);
+struct RecentTenures {
+  std::vector<Tenure> tenures;  // Oldest first.
+  bool is_complete = false;     // No holder that was asked for can be missing.
+};
+
+// The last holders. It blocks, and closes `engine` when it is done.
+[[nodiscard]] Result<RecentTenures> recent_tenures(const std::shared_ptr<api::Engine>& engine,
+                                                   const RecentQuery& query);
 
 }  // namespace tidelock::trail

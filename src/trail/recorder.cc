@@ -69,6 +69,7 @@ void Recorder::finish() {
   flush();
   files_.sync();
   synced_at_ = progress_.time;
+  check_listing();
 }
 
 std::optional<Failure> Recorder::read_all() {
@@ -227,15 +228,20 @@ void Recorder::begin_file() {
   const std::uint64_t unfinished = listing_ ? listing_->first_file : files_.number();
   files_.trim(retention_.total_bytes,
               progress_.listed_from > 0 ? progress_.listed_from : unfinished);
+  check_listing();
+}
+
+// A listing counts only with every file since, and an operator may move any of them at any time.
+void Recorder::check_listing() {
   std::uint64_t since_listing = 0;
-  bool has_listing = false;
+  std::uint64_t whole_before = progress_.listed_from;
   for (const std::uint64_t number : file_numbers(files_.directory())) {
     std::error_code moved;
     const std::uint64_t size = file_size(file_path(files_.directory(), number), moved);
     if (number > progress_.listed_to && !moved) since_listing += size;
-    has_listing = has_listing || number == progress_.listed_from;
+    if (number == whole_before) ++whole_before;
   }
-  listing_due_ = !has_listing || since_listing >= retention_.total_bytes / 2;
+  listing_due_ = whole_before <= files_.number() || since_listing >= retention_.total_bytes / 2;
 }
 
 void Recorder::flush() {

@@ -81,6 +81,7 @@ class Recorder {
   void end_listing_after(Revision newest);
   void mark(std::string_view kind, WallTime gap_from = {});
   void begin_file();
+  void check_listing();
   void flush();
 
   Source& source_;

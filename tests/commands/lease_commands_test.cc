@@ -170,22 +170,23 @@ TEST_F(LeaseCommands, WhySaysWhoHeldANameAndHowEachLeaseEnded) {
   EXPECT_EQ(why.next_line()["ended"], "released");
   json line = why.next_line();
   EXPECT_TRUE(line["token"] == dead && line["ended"] == "expired" && !line.contains("preempted"));
-  EXPECT_TRUE(line["principal"] == "default" && line.at("last_renewed") < line["until"]) << line;
+  EXPECT_TRUE(line["principal"] == "default" && line.at("unrenewed_ms") >= 1000) << line;
   line = why.next_line();
   EXPECT_TRUE(line["token"] == victim && line["preempted"] == true && line["revoked_by"] == "boss")
       << line;
   EXPECT_FALSE(why.next_line().contains("ended"));
 
-  EXPECT_EQ(run("why printer --last 2")["holder_count"], 2);
+  EXPECT_EQ(run("why printer --last 2"),
+            json({{"name", "printer"}, {"holder_count", 2}, {"complete", true}}));
   EXPECT_EQ(run("why printer --token " + dead.dump())["holder_count"], 1);
 }
 
 TEST_F(LeaseCommands, WhyShowsEveryHolderAndRevocationThatIsOlderThanTheHistory) {
-  std::string token;
+  json last;
   for (int i = 0; i < 12; ++i) {
-    token =
-        run("acquire pool --shared --ttl 1h --value " + std::string(200, 'v')).at("token").dump();
+    last = run("acquire pool --shared --ttl 1h --value " + std::string(200, 'v'));
   }
+  const std::string token = last.at("token").dump();
   run("revoke pool --token " + token);
   ASSERT_LT(run("get pool").at("holders").size(), 12);
   run("set-limit max_changes 1");
@@ -197,6 +198,26 @@ TEST_F(LeaseCommands, WhyShowsEveryHolderAndRevocationThatIsOlderThanTheHistory)
   json line = why.next_line();
   EXPECT_TRUE(line["revoked"] == true && !line.contains("revoked_at") && !line.contains("ended"))
       << line;
+  EXPECT_EQ(run("why pool")["complete"], false);
+
+  run("release " + last.at("handle").get<std::string>());
+  Command after = start("why pool --token " + token);
+  EXPECT_EQ(after.next_line()["holder_count"], 1);
+  line = after.next_line();
+  EXPECT_TRUE(line["revoked"] == true && line["ended"] == "released") << line;
+}
+
+TEST_F(LeaseCommands, WhyHasOneLineForAHolderThatKeepsSettingItsValue) {
+  const json first = run("acquire printer --ttl 1h");
+  run("release " + first.at("handle").get<std::string>());
+  const std::string handle = run("acquire printer --ttl 1h").at("handle");
+  for (int step = 0; step <= 11; ++step) run(fmt::format("set-value {} --value {}", handle, step));
+
+  Command why = start("why printer");
+  EXPECT_EQ(why.next_line()["holder_count"], 2);
+  EXPECT_EQ(why.next_line()["token"], first["token"]);
+  const json line = why.next_line();
+  EXPECT_TRUE(line["value"] == "11" && !line.contains("ended")) << line;
 }
 
 TEST_F(LeaseCommands, NamesAndTokensMeanWhatTheySay) {

@@ -155,18 +155,16 @@ struct Audit {
     }
     const std::string covered =
         spans.empty() ? "nothing" : fmt::format("{}", fmt::join(spans, ","));
-    const bool is_complete = !time || history.covers(*time);
+    const bool is_complete = time ? history.covers(*time) : history.is_complete();
     Json head{{"name", subject}, {"holder_count", tenures.size()}};
-    head.update(time ? Json{{"at", leases::time_text(*time)}, {"complete", is_complete}}
-                     : Json{{"covered", covered}});
+    head.update(time ? Json{{"at", leases::time_text(*time)}} : Json{{"covered", covered}});
+    head["complete"] = is_complete;
     print(options, head);
     for (const trail::Tenure& tenure : tenures) print(options, tenure.json());
     if (is_complete) return Exit::kDone;
-    warn(
-        "tidelock: the files may not name everybody who held the name at that time; they cover "
-        "{}\n",
-        covered);
-    return Exit::kRefused;
+    warn("tidelock: the files may not name everybody who held the name{}; they cover {}\n",
+         time ? " at that time" : "", covered);
+    return time || tenures.empty() ? Exit::kRefused : Exit::kDone;
   }
 };
 

@@ -21,6 +21,7 @@ Json to_json(const Change& change) {
   if (change.replaces != 0) json["replaces"] = change.replaces;
   if (!change.value.empty()) json["value"] = change.value;
   api::add_actor(json, change.by, change.in_gang);
+  if (change.revoked) json["revoked"] = true;
   if (change.preempted) json["preempted"] = true;
   if (change.unrenewed > 0ms) json["unrenewed_ms"] = change.unrenewed.count();
   return json;

@@ -26,12 +26,13 @@ struct Why {
     const api::Setup setup = api::read_setup(access.client_options(options));
     const auto engine =
         std::make_shared<api::Engine>(setup.config, setup.settings, setup.key, setup.sources);
-    Result<std::vector<trail::Tenure>> shown = trail::recent_tenures(engine, {name, token, last});
-    if (!shown) return report(options, shown.failure());
+    Result<trail::RecentTenures> recent = trail::recent_tenures(engine, {name, token, last});
+    if (!recent) return report(options, recent.failure());
 
-    print(options, {{"name", name}, {"holder_count", shown->size()}});
-    for (const trail::Tenure& tenure : shown.value()) print(options, tenure.json());
-    if (!shown->empty()) return Exit::kDone;
+    const auto& [tenures, is_complete] = recent.value();
+    print(options, {{"name", name}, {"holder_count", tenures.size()}, {"complete", is_complete}});
+    for (const trail::Tenure& tenure : tenures) print(options, tenure.json());
+    if (!tenures.empty()) return Exit::kDone;
     warn("tidelock: the cluster remembers no such holder; `tidelock audit` keeps a longer trail\n");
     return Exit::kRefused;
   }

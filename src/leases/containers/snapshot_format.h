@@ -17,6 +17,7 @@
 //   kGroup           a Position and a SeatGroup
 //   kChangeRecord    a ChangeRecord; after every kChange, which are those made at version 1
 //   kExplainedChange an ExplainedChange, among those; only from cluster version 4 on
+//   kRevokedEnd      a RevokedEnd, among those; only from cluster version 5 on
 //   kHistoryMarks    History::marks(), unless there is none
 //   kClaimFrom       as kClaim, with a SavedProvenance after the Position
 //   kClientFrom      as kClient, with its host and whether it is a guest after the Position
@@ -67,7 +68,8 @@ enum class RecordKind : std::uint8_t {
   kLane,
   kRecordStore,
   kExplainedChange,
-  kLast = kExplainedChange
+  kRevokedEnd,
+  kLast = kRevokedEnd
 };
 
 // No real count or time comes near this, and below it none can overflow.

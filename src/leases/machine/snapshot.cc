@@ -129,6 +129,7 @@ void save(Bytes& out, State& state) {
 void save(Bytes& out, const History& history, Revision revision) {
   const ByteView change = history.encoded(revision);
   wire::put(out, history.is_of_version_1(revision) ? RecordKind::kChange
+                 : is_revoked_end(change)          ? RecordKind::kRevokedEnd
                  : circumstances_in(change)        ? RecordKind::kExplainedChange
                                                    : RecordKind::kChangeRecord);
   out.append(change);
@@ -405,6 +406,7 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   if (kind == RecordKind::kChange) return read_history<ChangeView>(in);
   if (kind == RecordKind::kChangeRecord) return read_history<ChangeRecord>(in);
   if (kind == RecordKind::kExplainedChange) return read_history<ExplainedChange>(in);
+  if (kind == RecordKind::kRevokedEnd) return read_history<RevokedEnd>(in);
   if (kind == RecordKind::kHistoryMarks) return read_history<std::vector<History::TimeMark>>(in);
   if (kind == RecordKind::kEndedTtl) return read_ended_ttl(in);
   if (kind == RecordKind::kDoubt) return read_doubt(in);

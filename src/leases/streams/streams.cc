@@ -34,6 +34,12 @@ std::optional<T> decode_start(ByteView bytes) {
   return value;
 }
 
+Change::Kind kind_in(ByteView change) {
+  wire::Cursor in(change);
+  in.varint();  // Its revision.
+  return static_cast<Change::Kind>(in.varint());
+}
+
 }  // namespace
 
 std::optional<ChangeRecord> decode_change(ByteView record) {
@@ -48,12 +54,17 @@ std::optional<ChangeRecord> decode_change(ByteView record) {
 }
 
 std::optional<Circumstances> circumstances_in(ByteView change) {
-  wire::Cursor in(change);
-  in.varint();  // Its revision.
-  const auto kind = static_cast<Change::Kind>(in.varint());
+  const Change::Kind kind = kind_in(change);
   if (kind != Change::Kind::kExpired && kind != Change::Kind::kRevoked) return std::nullopt;
   const std::optional explained = decode_start<ExplainedChange>(change);
   return explained ? std::optional(explained->circumstances) : std::nullopt;
+}
+
+bool is_revoked_end(ByteView change) {
+  const Change::Kind kind = kind_in(change);
+  if (kind != Change::Kind::kExpired && kind != Change::Kind::kReleased) return false;
+  const std::optional end = decode_start<RevokedEnd>(change);
+  return end && end->revoked;
 }
 
 std::optional<HolderRecord> decode_holder(ByteView record) {

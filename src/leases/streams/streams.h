@@ -44,6 +44,12 @@ struct ExplainedChange {
   Circumstances circumstances;
 };
 
+// From cluster version 5 on, the release or the expiry of a claim that had been revoked.
+struct RevokedEnd {
+  ExplainedChange change;
+  bool revoked = true;
+};
+
 // A record of the other subjects. Its token is zero if the name has no holder. In
 // Subject::kHolders, a cordon is a record of its own, whose limit is kCordonsLimit.
 struct HolderRecord {
@@ -64,6 +70,7 @@ struct HolderRecord {
 // These ignore any bytes after the fields that they know.
 [[nodiscard]] std::optional<ChangeRecord> decode_change(ByteView record);
 [[nodiscard]] std::optional<Circumstances> circumstances_in(ByteView change);
+[[nodiscard]] bool is_revoked_end(ByteView change);
 [[nodiscard]] std::optional<HolderRecord> decode_holder(ByteView record);
 [[nodiscard]] std::optional<Piece> decode_piece(ByteView padded);
 

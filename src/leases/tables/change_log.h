@@ -27,7 +27,7 @@ class ChangeLog {
   void count_from(Revision revision) { counted_ = revision; }
 
  private:
-  void record(const ExplainedChange& change);
+  void record_longer(const auto& change);  // An ExplainedChange or a RevokedEnd.
 
   History& history_;
   AuditContext& audit_;

@@ -316,12 +316,22 @@ bool History::restore(const ChangeRecord& record) {
   return version_ >= nopaxos::kVersion2;
 }
 
-bool History::restore(const ExplainedChange& change) {
-  const ChangeRecord& record = change.record;
+// `whole` begins with `record`.
+bool History::restore_longer(const ChangeRecord& record, const auto& whole) {
   if (!may_follow(record.change) || record.who.size() > kMaxActor) return false;
   append(record.change.name, room_for(record) + sizeof(Circumstances),
-         [&](char* next) { return wire::put_in_place(next, change); });
-  return version_ >= nopaxos::kVersion4 && circumstances_in(encoded(newest_));
+         [&](char* next) { return wire::put_in_place(next, whole); });
+  return true;
+}
+
+bool History::restore(const ExplainedChange& change) {
+  return restore_longer(change.record, change) && version_ >= nopaxos::kVersion4 &&
+         circumstances_in(encoded(newest_));
+}
+
+bool History::restore(const RevokedEnd& end) {
+  return restore_longer(end.change.record, end) && version_ >= nopaxos::kVersion5 &&
+         is_revoked_end(encoded(newest_));
 }
 
 bool History::restore(std::vector<TimeMark> marks) {

@@ -66,6 +66,7 @@ class History {
   [[nodiscard]] bool restore(const ChangeView& change);
   [[nodiscard]] bool restore(const ChangeRecord& record);
   [[nodiscard]] bool restore(const ExplainedChange& change);
+  [[nodiscard]] bool restore(const RevokedEnd& end);
   [[nodiscard]] bool restore(std::vector<TimeMark> marks);
 
   bool dismantle() {
@@ -81,6 +82,7 @@ class History {
   // `write` is given room for `most` bytes, and returns the end of those that it wrote.
   void append(ByteView name, std::size_t most, const auto& write);
   void append(const ChangeRecord& record, bool is_of_version_1);
+  [[nodiscard]] bool restore_longer(const ChangeRecord& record, const auto& whole);
   [[nodiscard]] bool may_follow(const ChangeView& change) const;
 
   std::uint32_t capacity_;

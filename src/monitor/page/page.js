@@ -180,6 +180,7 @@ async function search() {
 }
 
 function endingText({ ended = "still held", revoked, revoked_by, preempted }) {
+  if (ended === "unknown") ended = "ended";
   if (revoked_by) return `${preempted ? "preempted" : "revoked"} by ${revoked_by}; ${ended}`;
   return revoked ? `revoked; ${ended}` : ended;
 }

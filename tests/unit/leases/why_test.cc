@@ -1,6 +1,7 @@
 // What the history and a holder are told of a lease's end.
 #include "leases/operations/failures.h"
 #include "leases/streams/streams.h"
+#include "support/known_issue.h"
 #include "unit/leases/harness.h"
 
 namespace tidelock::leases {
@@ -18,7 +19,48 @@ std::vector<std::pair<Millis, bool>> circumstances(Service& service) {
   return all;
 }
 
+std::vector<Token> revoked_ends(Service& service) {
+  std::vector<Token> tokens;
+  const ReadRange range{Subject::kChanges, "", position_of({})};
+  for_each_record(as<Piece>(service.send(range)).records, [&](ByteView record) {
+    if (is_revoked_end(record)) tokens.push_back(decode_change(record).value().change.token);
+  });
+  return tokens;
+}
+
 using Why = Story;
+
+TEST_F(Why, TheEndOfARevokedLeaseSaysSoThroughASnapshot) {
+  const Handle released = ada.hold("printer");
+  const Handle expired = ada.hold("scanner");
+  ada.write(Release{ada.hold("plotter")});
+  ada.hold("copier");
+  bob.write(Revoke{"printer"});
+  bob.write(Revoke{"scanner"});
+  ada.write(Release{released});
+  service.pass(1min);
+  const std::uint64_t before = service.machine.fingerprint();
+  ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
+  EXPECT_EQ(service.machine.fingerprint(), before);
+  EXPECT_THAT(revoked_ends(service), ElementsAre(released.token, expired.token));
+}
+
+TEST(WhyAtVersion4, TheEndOfARevokedLeaseIsAsAnyOther) {
+  Service service({}, nopaxos::kVersion4);
+  User ada(service);
+  ada.hold("scanner");
+  ada.write(Revoke{"scanner"});
+  service.pass(1min);
+  EXPECT_THAT(circumstances(service), testing::SizeIs(1));
+  EXPECT_THAT(revoked_ends(service), IsEmpty());
+}
+
+TEST_F(Why, AnExpiryCountsFromALastRenewalThatAskedForAnotherTtl) {
+  ada.write(Renew{ada.hold("printer", {3s}), 5s});
+  service.pass(5s);
+  ASSERT_THAT(circumstances(service), testing::SizeIs(1));
+  KNOWN_ISSUE(circumstances(service)[0].first == 5s);
+}
 
 TEST_F(Why, AnExpirySaysHowLongTheLeaseWentUnrenewedThroughDoubtAndASnapshot) {
   const Handle lease = ada.hold("printer", {3s});

@@ -58,11 +58,13 @@ struct Cluster final : Source {
                        held->second.token, 0, value, by});
     if (!is_new) holders.erase(held);
   }
-  void update(const std::string& name, const std::string& principal, bool adopts) {
+  void update(const std::string& name, const std::string& principal, bool adopts,
+              const std::string& value = "") {
     const Actor by{principal, "10.0.0.8", now += 2s};
     Holder& holder = holders.at(name);
     history.push_back(
-        {history.size() + 1, Kind::kUpdated, name, holder.token, 0, "", by, false, !adopts});
+        {history.size() + 1, Kind::kUpdated, name, holder.token, 0, value, by, false, !adopts});
+    holder.value = value;
     if (adopts) holder.by = by;
   }
   [[nodiscard]] Token holder_at(const std::string& name, WallTime time) const {
@@ -183,6 +185,92 @@ TEST_F(Trail, NeverGivesAWrongAnswerThroughCrashesGapsAndRotation) {
     }
   }
   EXPECT_GT(covered, 4000);
+}
+
+// Each line of an answer, against the record of what happened to its token.
+void check_against_history(const Tenure& tenure, const Cluster& cluster, const std::string& name) {
+  const Json line = tenure.json();
+  const auto is = [&](const Change& change, const char* key) {
+    return change.token == line["token"] &&
+           line.value(key, "") == leases::time_text(change.by.time);
+  };
+  const auto has = [&](auto holds) { return std::ranges::any_of(cluster.history, holds); };
+  const auto held = cluster.holders.find(name);
+  const bool lasts = held != cluster.holders.end() && held->second.token == line["token"];
+  const std::string ended = line.value("ended", "");
+  EXPECT_TRUE(!ended.empty() || lasts) << line;
+  EXPECT_TRUE(ended.empty() || ended == "unknown" || has([&](const Change& change) {
+                const bool adopts = change.kind == Kind::kUpdated && !change.keeps_actor;
+                return is(change, "until") &&
+                       (ended == "updated" ? adopts : change.kind == Kind::kReleased);
+              }))
+      << line;
+  EXPECT_TRUE(!line.contains("from") || has([&](const Change& change) {
+    return is(change, "from") && !change.keeps_actor && change.by.principal == line["principal"];
+  })) << line;
+}
+
+TEST_F(Trail, EveryLineIsTrueAndAnAnswerThatLacksAHolderSaysSo) {
+  retention.file_bytes = 3000;
+  std::map<bool, int> by_completeness;
+  for (unsigned seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    cluster = {};
+    directory = folder.path() / std::to_string(seed);
+    restart();
+    catch_up();
+    for (int step = 0; step < 300; ++step) {
+      const auto draw = random() % 400;
+      const std::string name = "n" + std::to_string(random() % 3);
+      if (draw < 40 || (draw < 200 && !cluster.holders.contains(name))) {
+        cluster.flip(name, "first");
+      } else if (draw < 200) {
+        cluster.update(name, "u" + std::to_string(step), draw < 55, std::to_string(step));
+      } else if (draw < 398) {
+        std::ignore = recorder->step();
+      } else if (draw == 398) {
+        cluster.forgotten = cluster.history.size();
+      } else if (const std::vector numbers = file_numbers(directory); numbers.size() > 2) {
+        remove(file_path(directory, numbers[1 + random() % (numbers.size() - 2)]));
+      }
+    }
+    catch_up();
+    catch_up();
+    for (const std::string name : {"n0", "n1", "n2"}) {
+      const NameHistory history = history_of(directory, name);
+      for (const Tenure& tenure : history.tenures) check_against_history(tenure, cluster, name);
+      const auto lasts = [](const Tenure& tenure) { return !tenure.json().contains("ended"); };
+      EXPECT_EQ(std::ranges::count_if(history.tenures, lasts), cluster.holders.count(name));
+      const auto holders = std::ranges::count_if(cluster.history, [&](const Change& change) {
+        return change.name == name && change.kind != Kind::kReleased && !change.keeps_actor;
+      });
+      ++by_completeness[history.is_complete()];
+      EXPECT_TRUE(!history.is_complete() || std::ssize(history.tenures) == holders);
+      for (const Change& change : cluster.history) {
+        if (change.name != name || !history.covers(change.by.time + 1s)) continue;
+        for (const Tenure& tenure : history.at(change.by.time + 1s)) {
+          EXPECT_EQ(tenure.holder.value("value", change.value), change.value);
+        }
+      }
+    }
+  }
+  EXPECT_GT(by_completeness[true], 20);
+  EXPECT_GT(by_completeness[false], 20);
+}
+
+TEST_F(Trail, ARunningRecorderListsAgainOnceAFileSinceItsListingIsMoved) {
+  cluster.flip("steady");
+  restart();
+  catch_up();
+  restart();
+  catch_up();
+  remove(file_path(directory, 1));
+  EXPECT_FALSE(history_of(directory, "steady").is_complete());
+  catch_up();
+  catch_up();
+  EXPECT_THAT(history_of(directory, "steady").tenures, testing::SizeIs(1));
+  EXPECT_TRUE(history_of(directory, "steady").is_complete());
 }
 
 TEST_F(Trail, AListingThatIsAheadOfTheChangesSaysNothingOfEarlierTimes) {

@@ -59,7 +59,7 @@ A flaw that lets an unproven disk vouch needs five replicas and two rollbacks; S
 
 - Two replicas of a bare majority that reboot together. Each would have to vouch for the other.
 - A rebooted replica that crashes between its vouchers' installing the view and its own verification. Nobody can know that it did not vote.
-- A stop in the first 0.4 s of the outage, or while a lost replica is up: the stopping replica takes who is up from the sequencer's last stamps.
+- A stop in the first 0.4 s of the outage, or while a lost replica is up: the stopping replica takes who is up from the sequencer's stamps and [its peers' answers](bugs/no-parking-without-a-sequencer.md).
 
 ## Trusting synced disks
 

@@ -10,6 +10,14 @@ A report counts for one `failure_timeout`, so with a timeout of 1 s one late rep
 
 **Test.** `LeaseTime.StandsInAnOutageThoughAnOldReport…`.
 
+## The fix ignored every report of 0.5.0
+
+**Found by** an independent test (tools-t4). With new sequencers beside replicas of 0.5.0 whose writes took 0.5 s, a dead holder's lease passed on 45 s late, where either release alone took 3.1 s.
+
+**Cause.** The fix gave a meaning to a field that 0.5.0 leaves zero, and slot zero is always committed. The wrong guess was that cluster version 4 was still unreleased.
+
+**Fix.** A report that names no slot counts, as it did in 0.5.0. `WithFrontends.LeaseTimeRunsBehindTheSlowDisksOfRelease050…` fails without that.
+
 ## Still open: a report that names an unsaved slot
 
 After that fix, seed 4249176502173774 at 777016d0 lost 141 ms. Its late report named slot 15, and the last save had reached only slot 7.

@@ -55,6 +55,21 @@ TEST_F(CleanStop, EachOfABareMajorityRebootsInTurn) {
   }
 }
 
+TEST(CleanStopWithoutSequencers, ParksTheDiskOfABareMajority) {
+  Cluster cluster;
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer", {.ttl = 1h}));
+  ReplicaHost& rebooted = cluster.follower(0);
+  const std::array zone{&cluster.follower(1), &cluster.follower(2)};
+  Trap& silence = cluster.trap(touching(cluster.sequencer(), cluster.standby()));
+  for (ReplicaHost* replica : zone) replica->crash();
+  cluster.run_for(3s);
+  stop_and_await(cluster, rebooted);
+  rebooted.cut_power();
+  rebooted.start();
+  silence.lift();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
 TEST_F(CleanStop, APowerCutStillWaitsForTheZone) {
   c.cut_power();
   c.start();

@@ -5,19 +5,20 @@
 namespace tidelock::nopaxos {
 
 void Replica::note_reached(const ReplicaSet& places) {
-  told_of_reach_at_ = context_.real_time;
   for (ReplicaIndex place = 0; place < kMaxReplicas; ++place) {
-    if (places[place]) reached_at_[place] = told_of_reach_at_;
+    if (places[place]) reached_at_[place] = context_.now();
   }
 }
 
-// A stamp leaves out a replica for one late ping, which is too little to call it down.
+// A peer is up if it has lately answered the sequencer or this replica. One late answer is too
+// little to call it down.
 ReplicaSet Replica::live_voting_peers() const {
   constexpr int kTimeoutsUntilDown = 8;
-  const Instant since = told_of_reach_at_ - kTimeoutsUntilDown * context_.settings.failure_timeout;
+  const Instant since = context_.now() - kTimeoutsUntilDown * context_.settings.failure_timeout;
   ReplicaSet live{};
   context_.for_each_peer([&](ReplicaIndex peer) {
-    live[peer] = context_.group.voters[peer] && reached_at_[peer] >= since;
+    const Instant answered_at = context_.detector.seen().round_trips[peer].sampled_at;
+    live[peer] = context_.group.voters[peer] && std::max(reached_at_[peer], answered_at) >= since;
   });
   return live;
 }

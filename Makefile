@@ -1,7 +1,7 @@
 CONFIGURE = cmake -S . -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 
 .PHONY: all install-library release archive wheel jar up deb compare mutants audit audit-programs promises lint format clean
-.PHONY: check test test-all test-long test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients
+.PHONY: check test test-all test-long test-stalled test-plain test-sanitized test-threads test-fuzz test-spec test-audit test-clients
 .PHONY: test-etcd test-faults test-upgrade test-deb test-installs test-kubernetes
 
 all:
@@ -69,6 +69,11 @@ test-all:
 test-long:
 	@tools/install build test dashboards
 	@tests/run long
+
+# Not part of `make test-all`: the tests of real servers, with their threads held up at random.
+test-stalled:
+	@tools/install build test
+	@tests/run stalled
 
 test-plain:
 	@tools/install build test dashboards

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "leases/containers/poison.h"
 #include "leases/containers/pool.h"
 
 namespace tidelock::leases {
@@ -62,6 +63,8 @@ class ChunkedArray {
 
  private:
   struct Chunk : Pooled {
+    ~Chunk() { unpoison(elements); }
+
     std::array<T, kChunkSize> elements;
   };
 

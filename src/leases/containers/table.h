@@ -12,6 +12,7 @@
 #include "base/prefetch.h"
 #include "leases/containers/background_encoder.h"
 #include "leases/containers/chunked_array.h"
+#include "leases/containers/poison.h"
 #include "leases/containers/position_set.h"
 #include "leases/containers/prefetch_burst.h"
 #include "leases/containers/snapshot_format.h"
@@ -69,6 +70,7 @@ class Table {
     Cell& cell = open(row);
     holes_.insert(cell.position);
     cells_.clear(cell);
+    if constexpr (kIsGuarded) poison(row, Row::kReadableWhenFree);
     --shape_.rows;
   }
 
@@ -101,7 +103,8 @@ class Table {
   // none has a row. A row that does not exist is Row{}.
   void each_among(Position first, std::size_t count, const auto& visit) const {
     const std::span cells = cells_among(first, count);
-    for (auto cell = cells.rbegin(); cell != cells.rend(); ++cell) visit(*cell, cell->in_use());
+    for (auto cell = cells.rbegin(); cell != cells.rend(); ++cell)
+      visit(row_or_blank(*cell), cell->in_use());
   }
   void prefetch_among(Position first, std::size_t count) const {  // Their starts.
     for (const Cell& cell : cells_among(first, count)) prefetch_line(&cell);
@@ -146,7 +149,7 @@ class Table {
       return [first, number = snapshot_number_](Bytes& out) {
         const std::span chunk(first, kScanRows);
         out.reserve(kScanBytes);
-        for (const Cell& cell : chunk) prefetch_to_save(cell);
+        for (const Cell& cell : chunk) prefetch_to_save(row_or_blank(cell));
         for (const Cell& cell : chunk) save_unless_saved(out, cell, number);
       };
     });
@@ -157,7 +160,7 @@ class Table {
   void prefetch_for_saving(std::size_t first, std::size_t end) const {
     if constexpr (requires(const Row& row) { prefetch_to_save(row); }) {
       for (std::size_t next = first; next < std::min<std::size_t>(end, shape_.end); ++next) {
-        if (const Cell* cell = cells_.find(next)) prefetch_to_save(*cell);
+        if (const Cell* cell = cells_.find(next)) prefetch_to_save(row_or_blank(*cell));
       }
     }
   }
@@ -187,6 +190,7 @@ class Table {
   }
   // A free cell owns nothing, so it is overwritten without waiting to read it.
   const Row& fill(Position position, const auto& make) {
+    unpoison(cells_[position]);
     return *new (&cells_[position]) Cell{{position, snapshot_number_}, make()};
   }
   void share_below(Position end) { cells_.share_below(end); }
@@ -217,6 +221,16 @@ class Table {
     [[nodiscard]] bool in_use() const { return saved_for != 0; }
   };
   struct alignas(kCacheLine) Cell : Label, Row {};
+
+  // Such a row is poisoned once it has been removed. See poison.h.
+  static constexpr bool kIsGuarded = requires { Row::kReadableWhenFree; };
+  static const Row& row_or_blank(const Cell& cell) {
+    if constexpr (kPoisonsFreeRows) {
+      static const Row kBlank{};
+      if (!cell.in_use()) return kBlank;
+    }
+    return cell;
+  }
 
   [[nodiscard]] std::span<const Cell> cells_among(Position first, std::size_t count) const {
     const Cell* cells = cells_.find(first);

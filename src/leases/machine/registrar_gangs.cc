@@ -162,11 +162,13 @@ Result Registrar::confirm_gang(const Gang& gang) {
   return blocker != nullptr ? busy(*blocker, claims_, now_) : Busy{{gang.blocker}};
 }
 
+// The work can end an overdue lease. It then stops, since more of it would remove the gang's row.
 Result Registrar::advance_gang(const Gang& gang, bool has_more) {
-  while (gang.size <= kMembersAtOnce && gang.turn != 0 &&
+  while (gang.has_lease() && gang.size <= kMembersAtOnce && gang.turn != 0 &&
          (version_ >= nopaxos::kVersion3 || gangs_.first_at_work() == &gang)) {
     work_on(gang);
   }
+  if (!gang.has_lease()) return gone();
   const Millis pause = gang.turn != 0 || has_more ? kWorkingPause : kWaitingPause;
   const Millis crowd(gangs_.pending() / kGangsPerMillisecond);
   return GangState{

@@ -25,6 +25,10 @@ struct Wakeup {
 // All work is counted in steps: one step removes, calls or skips one claim, and counts several
 // times on a name that is long or has many holders. A request or an alarm
 // takes at most kStepsAtOnce, and leaves the rest to a later alarm or to the sweep.
+//
+// Whatever settles a name can remove any holder of it, that holder's gang's lease, and any waiter
+// that has expired or is left over. So across such a call, keep a claim's token and not the claim.
+// Under the address sanitizer, reading a claim, a gang or a name that is gone is an error.
 class WaitQueues {
  public:
   static constexpr std::size_t kStepsAtOnce = 32;

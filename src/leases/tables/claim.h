@@ -111,6 +111,9 @@ class Provenance {
 struct Name;
 
 struct Claim : ClaimState {
+  static constexpr std::size_t kReadableWhenFree =
+      sizeof(Token);  // That shows a guess to be stale.
+
   Name* name = nullptr;
   Provenance provenance{};
 

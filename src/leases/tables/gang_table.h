@@ -78,6 +78,8 @@ struct GangOrigins {
 };
 
 struct Gang : GangBasics, GangOrigins {
+  static constexpr std::size_t kReadableWhenFree = 0;
+
   // Each gives null if there is none.
   [[nodiscard]] const GangCause* last_cause(GangCause::Kind kind) const;
   [[nodiscard]] const GangCause* transfer_that_ended(Token member) const;

@@ -20,6 +20,7 @@ void NameIndex::erase(Name& name) {
   order_.remove(name);
   by_text_.erase(name, name.hash);
   discard(name);
+  poison(name);
 }
 
 void NameIndex::prefetch_to_add(std::size_t count, PrefetchBurst& burst) const {
@@ -33,6 +34,7 @@ void NameIndex::prefetch_to_add(std::size_t count, PrefetchBurst& burst) const {
 Name& NameIndex::add_unindexed(ByteView text) {
   Name* const name = free_.empty() ? &names_[end_++] : free_.back();
   if (!free_.empty()) free_.pop_back();
+  unpoison(*name);
   return *new (name) Name{.text = text};
 }
 

@@ -185,6 +185,50 @@ TEST_F(Overdue, AGangsLeaseYieldsToARivalForOneOfItsMembers) {
   cat.hold("m/4");
 }
 
+TEST_F(Overdue, AGangEndsAsItIsGrantedIfItsLeaseHasYieldedAndSomebodyWaitsBehindIt) {
+  const Handle blocker = cat.hold("m/1", {1min});
+  cat.hold("busy", {1min});
+  Job job(ada, "head", machines(3), 3s);
+  job.ask();
+  const Handle waiter = bob.queue("m/0");
+  const AcquireAll rival{{{"busy", {1}}, {"head", {2}}}, {1s}};
+  User scheduler(service);
+  doubt_for(7s, [&] {
+    EXPECT_EQ(job.confirm(), kWaiting);
+    EXPECT_TRUE(is<Queued>(bob.write(Confirm{waiter})));
+    return !is<Busy>(scheduler.write(rival));
+  });
+  cat.release(blocker);
+
+  EXPECT_EQ(reason(job.step(GangStep::Confirm{})), Reason::kGone);
+  EXPECT_FALSE(service.validate("head", job.lease.token));
+  bob.confirm(waiter);
+  ada.hold("m/1");
+  ada.hold("m/2");
+}
+
+// The last name's member is reached by the gang's own work, or by a request for that name.
+class RevokedOverdueGang : public Overdue, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(AskedFor, RevokedOverdueGang, testing::Bool());
+
+TEST_P(RevokedOverdueGang, EndsWhileItsMembersGetTheirTokens) {
+  const Handle blocker = cat.hold("m/0", {1min});
+  Job job(ada, "head", machines(100), 3s);
+  job.ask();
+  const Handle waiter = bob.queue("m/99");
+  doubt_for(4s,
+            [&] { return job.confirm() != kWaiting || !is<Queued>(bob.write(Confirm{waiter})); });
+  cat.release(blocker);
+  ASSERT_EQ(job.confirm(), kGranting);
+  as<Revoked>(cat.write(Revoke{"head"}));
+  GetParam() ? void(cat.try_acquire("m/99")) : void(doubt_for(kTick));
+
+  EXPECT_FALSE(service.validate("head", job.lease.token));
+  bob.confirm(waiter);
+  doubt_for(kTick);
+  EXPECT_EQ(claims(), 1);
+}
+
 TEST_F(Overdue, ASilentGangKeepsItsPlacesButNoFreeNameFromARival) {
   cat.hold("a", {1h});
   Job job(ada, "job", {"a", "b"});

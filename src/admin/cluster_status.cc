@@ -60,9 +60,15 @@ std::set<Member> members_in(const NodeBits& nodes) {
   return members;
 }
 
+bool awaits_first_view(const nopaxos::ReplicaStatus& replica) {
+  const nopaxos::HardState& disk = replica.hard_state;
+  return disk.origin != nopaxos::Slot{} && disk.last_normal == nopaxos::View{} &&
+         std::max(disk.sync_point, replica.end) == disk.origin;
+}
+
 nopaxos::Membership ClusterStatus::group() const {
   const auto newest = highest(
-      replicas, [](auto&) { return true; },
+      replicas, [](auto& status) { return !awaits_first_view(status); },
       [](auto& status) {
         return std::tuple(status.hard_state.origin, status.hard_state.last_normal,
                           status.group.version);

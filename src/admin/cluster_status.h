@@ -15,6 +15,8 @@
 namespace tidelock::server {
 
 [[nodiscard]] std::set<Member> members_in(const NodeBits& nodes);
+// Whether its disk has only the first snapshot of an accepted loss, which may yet be given up.
+[[nodiscard]] bool awaits_first_view(const nopaxos::ReplicaStatus& replica);
 
 // By index in the configuration; nothing for a server that did not answer.
 struct ClusterStatus {

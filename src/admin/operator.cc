@@ -163,7 +163,8 @@ std::optional<nopaxos::MemberList> Operator::ask_for_members(Duration for_names)
   nopaxos::MemberNews latest;
   for (const Report& answer : answers) {
     const auto* report = std::get_if<MembersReport>(&answer);
-    if (report != nullptr && report->news.rank().supersedes(latest.rank())) latest = report->news;
+    if (report == nullptr || !report->news.rank().is_committed()) continue;
+    if (report->news.rank().supersedes(latest.rank())) latest = report->news;
   }
   return latest.members;
 }

@@ -323,6 +323,12 @@ struct NewsRank {
   Date resumed;  // Of the latest session that is committed in that history.
   MembersVersion version;
 
+  // An accepted loss has only proposed its list until its history commits a session. It may still
+  // be given up, so that list is only for the replicas that are entering that history.
+  [[nodiscard]] bool is_committed() const {
+    return origin == Slot{} || resumed.value > origin.value;
+  }
+
   // Of two histories, the one that resumed last counts: an accepted loss may have been given up.
   [[nodiscard]] bool supersedes(const NewsRank& other) const {
     if (origin != other.origin) {

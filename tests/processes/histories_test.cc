@@ -762,7 +762,8 @@ TEST_F(Restoring, ABackupChoosesAgainIfItsDonorHaltsAfterTheSurvey) {
       [](const ClusterStatus& now) { return now.replicas[0] && now.replicas[0]->status.halted; },
       60s);
   replaying.replicas[0].value().status.halted = false;
-  EXPECT_LE(take_backup(config, replaying, backup, 1 << 20, [](auto...) {}).label.slot, halt);
+  EXPECT_LE(take_backup(config, wall_time(), replaying, backup, 1 << 20, [](auto...) {}).label.slot,
+            halt);
 }
 
 TEST_F(Restoring, IsRefusedWithALeftoverHaltAndSoIsInit) {

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "admin/operator.h"
+#include "admin/recovery/disk_rank.h"
 #include "admin/recovery/download.h"
 #include "admin/recovery/roll_call.h"
 #include "base/error.h"
@@ -32,6 +33,7 @@ constexpr std::string_view kFormat = kFormats.back();
 static_assert(!kFormat.empty());
 // It only lacks key ids, some addresses and some kinds of record, so it can still be restored.
 constexpr std::string_view kOldestFormat = "tidelock backup 6\n";
+constexpr std::string_view kStaleMark = "may be stale\n";
 constexpr nopaxos::ClusterVersion kHasFirstLimitsFrom = nopaxos::kVersion3;
 constexpr Duration kDonorSurveyTimeout = 200ms;
 constexpr std::size_t kPiece = 1 << 20;
@@ -83,7 +85,11 @@ class BackupFile {
   Bytes piece_;
 };
 
-// A file's first line, or as much as any format's could take.
+ByteView without_mark(ByteView head) {
+  return head.starts_with(kStaleMark) ? head.substr(kStaleMark.size()) : head;
+}
+
+// The first line, or as much as any format's could take.
 ByteView format_in(ByteView head) {
   return head.substr(0, std::min(head.find('\n'), kFormat.size() - 1) + 1);
 }
@@ -106,8 +112,9 @@ std::optional<Backup> parse(BackupFile& file, const OnProgress& on_progress) {
 
   Backup backup{.checksum = fmt::format("{:016x}", checksum.sum()), .bytes = file.size()};
   const ByteView head = file.piece(0, covered);
-  const ByteView format = format_in(head);
-  wire::Cursor in(head.substr(format.size()));
+  backup.may_be_stale = head.starts_with(kStaleMark);
+  const ByteView format = format_in(without_mark(head));
+  wire::Cursor in(without_mark(head).substr(format.size()));
   wire::get(in, backup.label);
   if (format != kOldestFormat) wire::get(in, backup.key_ids);
   if (has_first_limits(format)) wire::get(in, backup.first_limits.emplace());
@@ -129,14 +136,15 @@ std::string_view backup_format(nopaxos::ClusterVersion version) {
   return kFormats[version - nopaxos::kVersion1];
 }
 
-void write_backup(const net::Descriptor& out, std::string_view action, ByteView labels,
-                  const leases::Limits& first_limits, Download& download,
+void write_backup(const net::Descriptor& out, std::string_view action, bool may_be_stale,
+                  ByteView labels, const leases::Limits& first_limits, Download& download,
                   std::uint64_t bytes_per_second, const OnProgress& on_progress) {
   RunningChecksum checksum;
   const auto write = [&](ByteView bytes) {
     checksum.add(bytes);
     write_all(out, bytes, action);
   };
+  if (may_be_stale) write(kStaleMark);
   bool has_begun = false;
   download.copy(bytes_per_second, on_progress, [&](ByteView piece) {
     if (!std::exchange(has_begun, true)) {
@@ -154,16 +162,11 @@ void write_backup(const net::Descriptor& out, std::string_view action, ByteView 
   net::require(::fsync(out.get()), action);
 }
 
-// The last committed slot that a replica can put in a snapshot.
-nopaxos::Slot slot_within_reach(const nopaxos::ReplicaStatus& replica) {
-  const nopaxos::Slot committed = replica.hard_state.sync_point;
-  return replica.halted ? std::min(replica.executed, committed) : committed;
-}
-
 nopaxos::Slot slot_to_cover(const ClusterStatus& status, std::uint8_t donor) {
   // The sequencer has seen every acknowledged write committed.
   if (status.serving()) return status.sequencers[*status.active_sequencer()]->status.committed;
-  return slot_within_reach(status.replicas[donor]->status);
+  const ReplicaReport& report = *status.replicas[donor];
+  return std::max(extent_of(report).slot, report.status.hard_state.origin);
 }
 
 }  // namespace
@@ -175,14 +178,16 @@ WallTime wall_time() {
 std::uint8_t choose_donor(const ClusterStatus& status) {
   const auto merit = [&](std::uint8_t index) {
     const bool spare = status.could_lead(index) && status.leader() != index;
-    const nopaxos::Slot reach = slot_within_reach(status.replicas[index]->status);
-    return std::tuple(spare, !status.foreign(index), reach);
+    return std::tuple(spare, rank_of_disk(status, index));
   };
   std::optional<std::uint8_t> best;
   for (std::size_t index = 0; index < status.replicas.size(); ++index) {
     if (status.replicas[index] && (!best || merit(index) > merit(*best))) best = index;
   }
   if (!best) throw Error("no replica answers; see `tidelock status`");
+  if (!status.serving() && extent_of(*status.replicas[*best]).slot == nopaxos::Slot{}) {
+    throw Error("no replica that answers has any data; see `tidelock status`");
+  }
   return *best;
 }
 
@@ -201,8 +206,9 @@ std::vector<Bytes> server_addresses(const config::Config& config) {
   return {addresses.begin(), addresses.end()};
 }
 
-Backup take_backup(const config::Config& config, ClusterStatus status, const config::Path& file,
-                   std::uint64_t bytes_per_second, const OnProgress& on_progress) {
+Backup take_backup(const config::Config& config, WallTime began, ClusterStatus status,
+                   const config::Path& file, std::uint64_t bytes_per_second,
+                   const OnProgress& on_progress) {
   if (fs::exists(file)) throw Error("{} exists already; choose another name", file.string());
   // It holds every principal's names and values, so only its owner may read it.
   std::string draft = file.string() + ".draft-XXXXXX";
@@ -213,7 +219,7 @@ Backup take_backup(const config::Config& config, ClusterStatus status, const con
   std::uint8_t donor = 0;
   std::optional<Download> download;
   std::optional<nopaxos::Slot> slot;
-  const WallTime began = wall_time();
+  const bool may_be_stale = !status.serving();
   while (!slot) {
     donor = choose_donor(status);
     if (!agrees_with(status.replicas[donor]->process.config_fingerprint, config)) {
@@ -238,7 +244,8 @@ Backup take_backup(const config::Config& config, ClusterStatus status, const con
                     .slot = *slot};
   Bytes labels = wire::encode(label);
   wire::put(labels, seal::read_keyring(config.cluster_key).lineage());
-  write_backup(out, action, labels, config.first_limits, *download, bytes_per_second, on_progress);
+  write_backup(out, action, may_be_stale, labels, config.first_limits, *download, bytes_per_second,
+               on_progress);
   BackupFile written(draft);
   std::optional<Backup> backup = parse(written, on_progress);
   if (!backup) throw Error("replica {} gave a snapshot that cannot be read", donor);
@@ -252,7 +259,7 @@ Backup take_backup(const config::Config& config, ClusterStatus status, const con
 Backup read_backup(const config::Path& file, const OnProgress& on_progress) {
   BackupFile opened(file);
   const ByteView contents = opened.piece(0, opened.size());
-  const ByteView format = format_in(contents);
+  const ByteView format = format_in(without_mark(contents));
   if (format != kOldestFormat && std::ranges::count(kFormats, format) == 0) {
     throw Error(
         "{} is not a backup that this release can read, which would begin with \"{}\"; if another "

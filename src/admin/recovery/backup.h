@@ -1,5 +1,6 @@
 // A backup is one file: a line that names the format, a BackupLabel, the ids of the cluster keys, a
-// snapshot, and a checksum of all those.
+// snapshot, and a checksum of all those. One that may be stale has a line before them that says so,
+// and release 0.5.0, which would take it for current, does not open it.
 #pragma once
 
 #include <chrono>
@@ -33,21 +34,25 @@ struct Backup {
   BackupLabel label;
   std::vector<seal::KeyId> key_ids;            // The cluster key's lineage.
   std::optional<leases::Limits> first_limits;  // The file's. Backups have them from format 9 on.
+  bool may_be_stale = false;  // The cluster was not serving, so it may lack confirmed writes.
   std::string checksum;
   std::uint64_t bytes = 0;
   std::unique_ptr<leases::LeaseMachine> state;  // Only skimmed, so it has no leases.
 };
 
-// The replica whose copy is the most complete; but a follower, if one can do. Throws if none
-// answers.
+// The replica whose copy is the most complete; but a follower, if one can do. Throws if none that
+// answers has any data.
 [[nodiscard]] std::uint8_t choose_donor(const ClusterStatus& status);
 
 // Where the replicas, spares and sequencers listen for peers: as written, and as resolved now.
 [[nodiscard]] std::vector<Bytes> server_addresses(const config::Config& config);
 
-// These throw Error. `file` appears whole or not at all, and is never overwritten.
-Backup take_backup(const config::Config& config, ClusterStatus status, const config::Path& file,
-                   std::uint64_t bytes_per_second, const OnProgress& on_progress);
+// These throw Error. `file` appears whole or not at all, and is never overwritten. The survey that
+// gave `status` must have begun after `began`. Unless it shows a serving cluster, the backup is
+// marked as one that may be stale.
+Backup take_backup(const config::Config& config, WallTime began, ClusterStatus status,
+                   const config::Path& file, std::uint64_t bytes_per_second,
+                   const OnProgress& on_progress);
 Backup read_backup(const config::Path& file, const OnProgress& on_progress);
 
 }  // namespace tidelock::server

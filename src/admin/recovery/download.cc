@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/recovery/patience.h"
 #include "base/error.h"
 #include "net/clock.h"
 #include "nopaxos/asks.h"
@@ -15,7 +16,7 @@ using nopaxos::kChunkBytes;
 constexpr Duration kAskEvery = 20ms;
 constexpr Duration kCheckEvery = 1s;
 constexpr Duration kLongestSilence = 10s;
-constexpr Duration kLongestSnapshot = 5min;
+constexpr Duration kLongestStandstill = 5min;  // Release 0.5.0 reports no progress.
 constexpr std::size_t kChunksAtOnce = 128;
 constexpr std::size_t kTakenAtOnce = 1 << 20;
 
@@ -34,19 +35,20 @@ Download::Download(const config::Config& config, std::uint8_t donor, nopaxos::Sl
 std::optional<nopaxos::Slot> Download::await_snapshot(const OnProgress& on_progress,
                                                       absl::FunctionRef<bool()> is_hopeless) {
   const std::string work = fmt::format("replica {} is taking a snapshot", donor_.index);
-  const Instant give_up_at = net::now() + kLongestSnapshot;
+  Patience patience(kLongestStandstill);
   for (Instant ask_at = net::now(), check_at = ask_at + kCheckEvery; !offer_;) {
     if (net::now() >= check_at) {
       if (is_hopeless()) return std::nullopt;
       check_at = net::now() + kCheckEvery;
     }
-    if (ask_at > give_up_at) throw Error("replica {} has no snapshot to give", donor_.index);
+    if (patience.is_over()) throw Error("replica {} has no snapshot to give", donor_.index);
     if (net::now() >= ask_at) {
       port_.send(donor_, {.body = BeginBackup{at_least_}});
       ask_at = net::now() + kAskEvery;
     }
     listen(ask_at, [&](OrderNumber, const BackupReport& report) {
       heard_at_ = net::now();
+      patience.note_work(donor_.index, report.work);
       if (report.offer) offer_ = report.offer;
     });
     on_progress(work, 0, 0);

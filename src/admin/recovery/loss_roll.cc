@@ -11,17 +11,6 @@ namespace {
 
 constexpr Duration kDamagedDiskTimeout = 20s;  // It may have to read its files first.
 
-nopaxos::MemberList ask_beyond_damage(Operator& admin, std::uint8_t replica) {
-  for (const Instant end = net::now() + kDamagedDiskTimeout; net::now() < end;) {
-    const std::optional answer = admin.ask(replica, ReadMembersBeyondDamage{});
-    const auto* report = answer ? std::get_if<MembersReport>(&*answer) : nullptr;
-    if (report != nullptr) return report->news.members;
-    std::this_thread::sleep_for(1ms);
-  }
-  throw Error("nothing was changed: replica {} has stopped answering; see `tidelock status`",
-              replica);
-}
-
 void fill_vacancies(auto& entries, const auto& earlier) {
   for (std::size_t place = 0; place < entries.size(); ++place) {
     if (entries[place].address.empty()) entries[place] = earlier[place];
@@ -40,6 +29,17 @@ std::vector<std::string> only_in(const config::Config& one, const config::Config
 
 }  // namespace
 
+nopaxos::MemberList ask_members_of(Operator& admin, std::uint8_t replica, const Order& question) {
+  for (const Instant end = net::now() + kDamagedDiskTimeout; net::now() < end;) {
+    const std::optional answer = admin.ask(replica, question);
+    const auto* report = answer ? std::get_if<MembersReport>(&*answer) : nullptr;
+    if (report != nullptr) return report->news.members;
+    std::this_thread::sleep_for(1ms);
+  }
+  throw Error("nothing was changed: replica {} has stopped answering; see `tidelock status`",
+              replica);
+}
+
 bool may_be_damaged(const ReplicaReport& report) {
   return report.reads_tails && report.status.hard_state.trust == nopaxos::Trust::kLost;
 }
@@ -49,7 +49,7 @@ std::optional<nopaxos::MemberList> members_beyond_damage(Operator& admin,
                                                          nopaxos::MembersVersion than) {
   std::optional<nopaxos::MemberList> newest;
   for (const std::uint8_t replica : replicas) {
-    const nopaxos::MemberList its = ask_beyond_damage(admin, replica);
+    const nopaxos::MemberList its = ask_members_of(admin, replica, ReadMembersBeyondDamage{});
     if (its.version() > (newest ? newest->version() : than)) newest = its;
   }
   return newest;

@@ -12,6 +12,10 @@
 
 namespace tidelock::server {
 
+// For ReadMembers or ReadMembersBeyondDamage. Throws Error if the replica does not answer.
+[[nodiscard]] nopaxos::MemberList ask_members_of(Operator& admin, std::uint8_t replica,
+                                                 const Order& question);
+
 // Such a replica also reports what it can read beyond the damage.
 [[nodiscard]] bool may_be_damaged(const ReplicaReport& report);
 

@@ -13,7 +13,6 @@ namespace tidelock::server {
 namespace {
 
 constexpr Duration kRepeatOrderEvery = 1s;
-constexpr Duration kProgressTimeout = 20s;
 
 }  // namespace
 
@@ -24,21 +23,10 @@ TailExchange::TailExchange(Operator& admin, nopaxos::Slot origin,
       repeat_order_(std::move(repeat_order)),
       repeated_at_(net::now()) {}
 
-std::optional<std::vector<leases::Tail>> TailExchange::read(
-    const std::vector<std::uint8_t>& replicas, nopaxos::Slot sync_point) {
-  std::vector<leases::Tail> tails;
-  for (const std::uint8_t replica : replicas) {
-    std::optional<leases::Tail> tail = read_one(replica, sync_point);
-    if (!tail) return std::nullopt;
-    tails.push_back(std::move(*tail));
-  }
-  return tails;
-}
-
-std::optional<leases::Tail> TailExchange::read_one(std::uint8_t replica, nopaxos::Slot after) {
+std::optional<leases::Tail> TailExchange::read(std::uint8_t replica, nopaxos::Slot after) {
   Bytes bytes;
   nopaxos::Slot progress;
-  progress_at_ = net::now();
+  patience_.renew();
   while (const std::optional report = ask(replica, ReadTail{origin_, after, bytes.size()})) {
     if (report->damaged) {
       problem_ = fmt::format("slot {} of replica {}'s journal is damaged; restart that replica",
@@ -52,7 +40,7 @@ std::optional<leases::Tail> TailExchange::read_one(std::uint8_t replica, nopaxos
         problem_ = fmt::format("replica {} runs another release; use its command", replica);
       return tail;
     }
-    if (!report->piece.empty() || report->progress > progress) progress_at_ = net::now();
+    if (!report->piece.empty() || report->progress > progress) patience_.renew();
     progress = std::max(progress, report->progress);
     if (report->piece.empty()) std::this_thread::sleep_for(1ms);
   }
@@ -61,7 +49,7 @@ std::optional<leases::Tail> TailExchange::read_one(std::uint8_t replica, nopaxos
 
 std::optional<std::uint64_t> TailExchange::give(std::uint8_t source, const leases::Holds& holds) {
   const Bytes bytes = wire::encode(holds);
-  progress_at_ = net::now();
+  patience_.renew();
   for (std::uint64_t given = 0; given < bytes.size();) {
     const std::optional report =
         ask(source, GiveHolds{origin_, given, bytes.substr(given, kMaxTailPiece)});
@@ -71,13 +59,13 @@ std::optional<std::uint64_t> TailExchange::give(std::uint8_t source, const lease
       continue;
     }
     given = report->holds_size;
-    progress_at_ = net::now();
+    patience_.renew();
   }
   return storage::checksum(bytes, 0);
 }
 
 std::optional<TailReport> TailExchange::ask(std::uint8_t replica, const Order& order) {
-  if (net::now() - progress_at_ > kProgressTimeout) {
+  if (patience_.is_over()) {
     problem_ = fmt::format(
         "replica {} stopped before it had dealt with the last writes; see `tidelock status`, and "
         "try again",
@@ -90,7 +78,9 @@ std::optional<TailReport> TailExchange::ask(std::uint8_t replica, const Order& o
   }
   const std::optional<Report> answer = admin_.ask(replica, order);
   const auto* report = answer ? std::get_if<TailReport>(&*answer) : nullptr;
-  return report != nullptr ? *report : TailReport{};
+  if (report == nullptr) return TailReport{};
+  patience_.note_work(replica, report->work);
+  return *report;
 }
 
 }  // namespace tidelock::server

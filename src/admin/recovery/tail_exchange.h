@@ -4,9 +4,9 @@
 #include <functional>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "admin/operator.h"
+#include "admin/recovery/patience.h"
 #include "leases/tails/tail.h"
 
 namespace tidelock::server {
@@ -18,16 +18,14 @@ class TailExchange {
   // `repeat_order` is called now and then, so that the AcceptLoss does not expire meanwhile.
   TailExchange(Operator& admin, nopaxos::Slot origin, std::function<void()> repeat_order);
 
-  // What their logs mention beyond the source's sync point, in the same order.
-  [[nodiscard]] std::optional<std::vector<leases::Tail>> read(
-      const std::vector<std::uint8_t>& replicas, nopaxos::Slot sync_point);
+  // What that replica's log mentions beyond the slot up to which the source has its history.
+  [[nodiscard]] std::optional<leases::Tail> read(std::uint8_t replica, nopaxos::Slot after);
   // Returns the checksum by which an AcceptLoss names them.
   [[nodiscard]] std::optional<std::uint64_t> give(std::uint8_t source, const leases::Holds& holds);
   // Why one of those gave nothing, and what to do.
   [[nodiscard]] const std::string& problem() const { return problem_; }
 
  private:
-  [[nodiscard]] std::optional<leases::Tail> read_one(std::uint8_t replica, nopaxos::Slot after);
   // Nothing once there has been no progress for too long. A report that does not come is empty.
   [[nodiscard]] std::optional<TailReport> ask(std::uint8_t replica, const Order& order);
 
@@ -35,7 +33,7 @@ class TailExchange {
   nopaxos::Slot origin_;
   std::function<void()> repeat_order_;
   Instant repeated_at_;
-  Instant progress_at_;
+  Patience patience_{20s};
   std::string problem_;
 };
 

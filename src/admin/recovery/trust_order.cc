@@ -1,5 +1,7 @@
 #include "admin/recovery/trust_order.h"
 
+#include "admin/recovery/patience.h"
+
 namespace tidelock::server {
 
 bool order_trust(Operator& admin, const ClusterStatus& status, Duration timeout) {
@@ -11,7 +13,7 @@ bool order_trust(Operator& admin, const ClusterStatus& status, Duration timeout)
     }
     return false;
   };
-  return admin.await(resumed, timeout).majority_in_view();
+  return await_patiently(admin, resumed, timeout).majority_in_view();
 }
 
 }  // namespace tidelock::server

@@ -5,7 +5,7 @@
 namespace tidelock::server {
 
 // Orders every replica to trust the disks that are unproven in `status`, until the group has a view
-// or `timeout` is over. Returns whether it has one.
+// or has made no progress for `timeout`. Returns whether it has one.
 bool order_trust(Operator& admin, const ClusterStatus& status, Duration timeout);
 
 }  // namespace tidelock::server

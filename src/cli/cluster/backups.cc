@@ -28,6 +28,9 @@ server::OnProgress show_progress() {
   };
 }
 
+constexpr std::string_view kMayBeStale =
+    "it was taken while the cluster did not serve, so IT MAY LACK CONFIRMED WRITES of any age";
+
 Exit describe(const Options& options, const std::string& file, const server::Backup& backup) {
   const leases::Census census = backup.state->census();
   const std::string taken_at = fmt::format(
@@ -38,36 +41,56 @@ Exit describe(const Options& options, const std::string& file, const server::Bac
                  {"bytes", backup.bytes},
                  {"cluster_id", backup.label.cluster_id},
                  {"taken_at", taken_at},
+                 {"may_be_stale", backup.may_be_stale},
                  {"slot", backup.label.slot.value},
                  {"last_token", census.revision},
                  {"leases", census.leases},
                  {"principals", census.principals},
                  {"records", backup.state->records().live_records()}},
                 fmt::format("{} is whole: cluster {} at {}, with {} leases, {} principals and "
-                            "tokens up to {}; {} bytes, checksum {}",
+                            "tokens up to {}; {} bytes, checksum {}{}",
                             file, backup.label.cluster_id, taken_at, census.leases,
-                            census.principals, census.revision, backup.bytes, backup.checksum));
+                            census.principals, census.revision, backup.bytes, backup.checksum,
+                            backup.may_be_stale ? fmt::format("; but {}", kMayBeStale) : ""));
 }
 
 struct TakeBackup {
   std::string file;
   double rate = 20;
+  // Saves what a disk has in an outage. Off, since a regular job would rotate current backups away
+  // for stale ones. Use it by hand. There is no gain to measure. See
+  // journal/bugs/a-stale-backup-that-looked-current.md.
+  bool allows_stale = false;
 
   void declare(CLI::App& app) {
     app.add_option("file", file, "Where to write it; never overwritten")->required();
     app.add_option("--rate", rate, "The most MiB a second to take from the replica")
         ->check(CLI::Range(0.1, 1000.0))
         ->capture_default_str();
-    app.footer("Needs the cluster key. It has every write that was acknowledged before it began.");
+    app.add_flag("--allow-stale", allows_stale,
+                 "If the cluster is not serving, take the best copy that answers, and mark it");
+    app.footer(
+        "Needs the cluster key. It has every write that was acknowledged before it began, unless\n"
+        "it is marked as one that may be stale.");
   }
 
   [[nodiscard]] Exit run(const Options& options) const {
     const config::Config config = options.load_cluster();
-    const server::ClusterStatus status = server::Operator(config).await_service();
-    if (std::ranges::none_of(status.replicas, [](auto& report) { return report.has_value(); })) {
-      return fail_unserved(options, status, config);
-    }
+    const server::WallTime began = server::wall_time();
+    // No election among empty disks is worth the wait.
+    const auto has_no_data = [](const server::ClusterStatus& now) {
+      return !now.has_quorum() && std::ranges::none_of(now.replicas, [](auto& report) {
+        return report && report->status.end != nopaxos::Slot{};
+      });
+    };
+    const server::ClusterStatus status = server::Operator(config).await_service(
+        [&](const server::ClusterStatus& now) { return now.serving() || has_no_data(now); });
     if (!status.serving()) {
+      if (has_no_data(status)) return fail_unserved(options, status, config);
+      if (!allows_stale) {
+        warn("no backup was taken; for a copy that may lack confirmed writes, add --allow-stale\n");
+        return fail_unserved(options, status, config);
+      }
       warn("the cluster is not serving, so this backup may lack its last writes\n");
     }
     const auto pace = static_cast<std::uint64_t>(rate * kMebibyte);
@@ -83,7 +106,7 @@ struct TakeBackup {
       }
       show(progress...);
     };
-    return describe(options, file, take_backup(config, status, file, pace, until_stopped));
+    return describe(options, file, take_backup(config, began, status, file, pace, until_stopped));
   }
 };
 
@@ -131,6 +154,7 @@ struct Restore {
 
   [[nodiscard]] Exit run(const Options& options) const {
     const server::Backup backup = server::read_backup(file, show_progress());
+    if (backup.may_be_stale) warn("{}: {}\n", file, kMayBeStale);
     const config::Config config = replicas.empty()
                                       ? found_successor(options.config_file, backup, tokens_above,
                                                         absl::StrSplit(destroyed, ','))
@@ -148,7 +172,8 @@ struct Restore {
         fmt::join(made, ", "), config.client_key.string());
     const leases::Millis known =
         std::max(backup.state->limits().highest_max_ttl(), server::earlier_max_ttl(config));
-    return answer_succession(options, {{"replicas", made}}, done, config.limits, known);
+    return answer_succession(options, {{"replicas", made}, {"may_be_stale", backup.may_be_stale}},
+                             done, config.limits, known);
   }
 };
 

@@ -56,15 +56,38 @@ Json commit_json(const leases::DoubtedCommit& doubted,
 
 }  // namespace
 
+std::string held_commits_file(std::uint64_t loss) {
+  return fmt::format("held-commits-{}.jsonl", loss);
+}
+
+Json space_change_json(const leases::RecordWrite& change) {
+  Json json{{"kind", "remove-space"}, {"space", change.space}};
+  if (const auto* add = std::get_if<leases::RecordWrite::Add>(&change.step)) {
+    json.update(
+        {{"kind", "add-space"}, {"max_bytes", add->quota.bytes}, {"rate", add->quota.rate}});
+  } else if (const auto* set = std::get_if<leases::RecordWrite::Set>(&change.step)) {
+    json["kind"] = "set-space";
+    if (set->bytes) json["max_bytes"] = *set->bytes;
+    if (set->rate) json["rate"] = *set->rate;
+  }
+  return json;
+}
+
 std::optional<std::filesystem::path> save_held_commits(std::span<const leases::Tail> tails,
                                                        std::uint64_t loss) {
   std::string lines;
+  for (const auto& [principal, time] : leases::doubted_rival_times(tails)) {
+    const Json line{{"kind", "rival-time"}, {"name", principal}, {"time_ms", time.count()}};
+    lines += line.dump() + '\n';
+  }
+  for (const leases::RecordWrite& change : leases::doubted_space_changes(tails)) {
+    lines += space_change_json(change).dump() + '\n';
+  }
   for (const leases::DoubtedCommit& commit : leases::doubted_commits(tails)) {
     lines += commit_json(commit, tails.front().accounts).dump() + '\n';
   }
   if (lines.empty()) return std::nullopt;
-  const std::filesystem::path file =
-      std::filesystem::absolute(fmt::format("held-commits-{}.jsonl", loss));
+  const std::filesystem::path file = std::filesystem::absolute(held_commits_file(loss));
   seal::write_key_file(file, lines);  // Values may be secrets, and this may be their only copy.
   return file;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/cluster/held_commits.h"
 #include "config/limit_keys.h"
 #include "leases/logged_limits.h"
 
@@ -48,6 +49,12 @@ HeldList::HeldList(std::span<const leases::Tail> tails, const leases::Holds& hol
   for (const Bytes& name : holds.principals) {
     json_["principals"].push_back(describe_principal(name, tails.front().accounts));
   }
+  for (const auto& [principal, time] : leases::doubted_rival_times(tails)) {
+    json_["rival_times"].push_back({{"name", principal}, {"may_have_been_ms", time.count()}});
+  }
+  for (const leases::RecordWrite& change : leases::doubted_space_changes(tails)) {
+    json_["spaces"].push_back(space_change_json(change));
+  }
 }
 
 std::string HeldList::text() const {
@@ -65,6 +72,10 @@ std::string HeldList::text() const {
        "These principals lose their keys and their rights. For each, state its rights and check "
        "its quotas with `tidelock set-principal`, and get its new key with `tidelock "
        "write-principal-key`; or run `tidelock revoke-principal`");
+  list("rival_times",
+       "These principals' rival times may be other than was confirmed. Check each with `tidelock "
+       "rival-time`");
+  list("spaces", "These changes of spaces are not applied, though some were confirmed");
   list("limits",
        "These limits get the lowest of their values. Change that with `tidelock set-limit`");
   list("removed", "These servers stay removed");
@@ -73,8 +84,12 @@ std::string HeldList::text() const {
        "This replica was removed, but the cluster goes on from its disk. The command removes it "
        "again once the others serve; if that fails, run `tidelock remove-replica`");
   list("commits",
-       "The records may lack the commits in this file, though some were confirmed. Go through it "
+       "The records may lack the changes in this file, though some were confirmed. Go through it "
        "before you confirm any key; see docs/records.md");
+  list("earlier",
+       "What an unfinished run listed is still held. Go through its file too, if it wrote one");
+  list("replaced",
+       "These disks were of another history, so their spaces, principals and cordons are dropped");
   if (text.empty()) return text;
   return "Only the lost disks knew whether the last writes were saved, so what they touch is "
          "held.\n" +

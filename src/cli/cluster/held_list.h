@@ -13,11 +13,10 @@ namespace tidelock::cli {
 class HeldList {
  public:
   HeldList(std::span<const leases::Tail> tails, const leases::Holds& holds);
-  // `kind` is "removed", "added" or "leaving".
-  void add_servers(const char* kind, const std::vector<std::string>& servers) {
-    for (const std::string& server : servers) json_[kind].push_back(server);
+  // `kind` is one of those that text() names.
+  void add(const char* kind, const std::vector<std::string>& items) {
+    for (const std::string& item : items) json_[kind].push_back(item);
   }
-  void add_commits(const std::string& file) { json_["commits"] = {file}; }
 
   [[nodiscard]] const Json& json() const { return json_; }
   [[nodiscard]] std::string text() const;  // Empty if nothing is held.

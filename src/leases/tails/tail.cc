@@ -4,6 +4,7 @@
 
 #include "leases/admission/validation.h"
 #include "leases/logged_limits.h"
+#include "leases/operations/held.h"
 #include "leases/operations/relay.h"
 #include "wire/codec.h"
 
@@ -89,11 +90,12 @@ void TailReader::read(const nopaxos::Request& request) {
     records_.all.push_back({*records, FoundIn::kLog, by, write->client, write->number,
                             condition != nullptr ? std::optional(*condition) : std::nullopt});
   } else if (const auto* administer = std::get_if<Administer>(&operation)) {
-    // The loss suspends every key again, so it does not matter whether one was confirmed.
-    const bool confirms = std::holds_alternative<Administer::ConfirmKey>(administer->change);
-    const bool touches_no_right = std::holds_alternative<Administer::RivalTime>(administer->change);
-    if (by == kOperator && !confirms && !touches_no_right)
+    if (by != kOperator || !may_outlive_a_loss(operation)) return;
+    if (const auto* rival = std::get_if<Administer::RivalTime>(&administer->change)) {
+      records_.rival_times.push_back({administer->principal, *rival->time});
+    } else {
       principals_.insert(administer->principal);
+    }
   }
 }
 
@@ -159,6 +161,29 @@ std::vector<DoubtedCommit> doubted_commits(std::span<const Tail> tails) {
     });
   }
   return join_commits(allowed);
+}
+
+std::vector<RecordWrite> doubted_space_changes(std::span<const Tail> tails) {
+  std::vector<RecordWrite> changes;
+  std::set<std::pair<ClientId, RequestNumber>> seen;
+  for (const Tail& tail : tails) {
+    for (const TailWrite& each : tail.records.all) {
+      if (each.by != kOperator || !each.write.manages_space()) continue;
+      if (seen.emplace(each.client, each.number).second) changes.push_back(each.write);
+    }
+  }
+  return changes;
+}
+
+std::vector<RivalTimeChange> doubted_rival_times(std::span<const Tail> tails) {
+  std::vector<RivalTimeChange> changes;
+  for (const Tail& tail : tails) {
+    for (const RivalTimeChange& change : tail.records.rival_times) {
+      std::erase(changes, change);
+      changes.push_back(change);
+    }
+  }
+  return changes;
 }
 
 }  // namespace tidelock::leases

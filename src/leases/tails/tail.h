@@ -1,8 +1,8 @@
 // What an accepted loss makes of the writes at the end of the remaining logs.
 //
-// Such a write was either confirmed, or barred and reported as not executed, and only the lost
-// disks knew which. So none is executed, and whatever one mentions is held until an operator
-// decides. See journal/bugs/a-cordon-beyond-the-sync-point.md.
+// Such a write was either confirmed or barred, and only the lost disks knew which. So none is
+// executed, and whatever one mentions is held until an operator decides. See
+// journal/bugs/a-cordon-beyond-the-sync-point.md.
 #pragma once
 
 #include <map>
@@ -78,5 +78,8 @@ struct Holds {
 [[nodiscard]] Holds holds_for(std::span<const Tail> tails, Serial serial);
 // Those that their senders may have had the right to make.
 [[nodiscard]] std::vector<DoubtedCommit> doubted_commits(std::span<const Tail> tails);
+// Each once, in the order of the logs.
+[[nodiscard]] std::vector<RecordWrite> doubted_space_changes(std::span<const Tail> tails);
+[[nodiscard]] std::vector<RivalTimeChange> doubted_rival_times(std::span<const Tail> tails);
 
 }  // namespace tidelock::leases

@@ -26,9 +26,18 @@ struct TailWrite {
   std::optional<Condition> condition;
 };
 
-// The last field of a Tail. With no write it takes no byte, so release 0.4.0 reads that Tail.
+struct RivalTimeChange {
+  Bytes principal;
+  Millis time{};
+
+  friend bool operator==(const RivalTimeChange&, const RivalTimeChange&) = default;
+};
+
+// The last field of a Tail: the writes that are only listed. Empty lists at its end take no byte,
+// so an earlier release's command reads every Tail from which it would drop nothing unlisted.
 struct TailWrites {
   std::vector<TailWrite> all;
+  std::vector<RivalTimeChange> rival_times;
 
   void add(const std::vector<RecordWrite>& of_state, FoundIn found_in = FoundIn::kLog) {
     for (const RecordWrite& write : of_state) all.push_back({write, found_in});
@@ -37,10 +46,12 @@ struct TailWrites {
 
 template <wire::Writer Out>
 void put(Out& out, const TailWrites& writes) {
-  if (!writes.all.empty()) wire::put(out, writes.all);
+  if (!writes.all.empty() || !writes.rival_times.empty()) wire::put(out, writes.all);
+  if (!writes.rival_times.empty()) wire::put(out, writes.rival_times);
 }
 inline void get(wire::Cursor& in, TailWrites& writes) {
   if (!in.rest().empty()) wire::get(in, writes.all);
+  if (!in.rest().empty()) wire::get(in, writes.rival_times);
 }
 
 struct DoubtedCommit {

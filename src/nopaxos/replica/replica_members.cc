@@ -1,5 +1,6 @@
 // How the group gains and loses replicas. spec/members.pml is the model, and docs/members.md has
 // the rules. A view has one membership: the latest in its starting log, whether committed or not.
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
@@ -9,7 +10,9 @@ namespace tidelock::nopaxos {
 
 NewsRank Replica::rank_of_committed_members() const {
   const Session& committed = log_store_.log().prefix(log_store_.sync_point()).session;
-  return {origin(), committed.resumed, committed_config().members.version()};
+  // Tokens may be ahead of the date, and then a session does not raise it.
+  const Date least{committed.opened_at > origin() ? origin().next().value : 0};
+  return {origin(), std::max(committed.resumed, least), committed_config().members.version()};
 }
 
 void Replica::hear_of(const Membership& committed) {
@@ -21,7 +24,7 @@ void Replica::hear_of(const Membership& committed) {
 
 void Replica::observe_group() {
   const Membership group = config().members.group_or(context_.settings.group);
-  hear_of(committed_config().members.group);
+  if (log_store_.sync_point() > origin()) hear_of(committed_config().members.group);
   if (leader_ || std::exchange(context_.group, group) == group) return;
   context_.detector.observe_group(group);
 }

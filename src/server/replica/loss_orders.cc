@@ -37,6 +37,10 @@ Slot applied(const nopaxos::ReplicaStatus& status) {
 
 }  // namespace
 
+bool is_replaying(const nopaxos::ReplicaStatus& status) {
+  return status.rebuilding || (status.executed < status.hard_state.sync_point && !status.halted);
+}
+
 LossOrders::LossOrders(nopaxos::ReplicaIndex self, nopaxos::Replica& replica,
                        storage::Repair& repair, const leases::LeaseMachine& machine,
                        const leases::Limits& in_file, std::function<void()> stop_machine)
@@ -59,6 +63,7 @@ void LossOrders::obey(const AcceptLoss& order, Instant now) {
   stop_machine_();
   if (order.majority_ready) return begin_history(order);
   const bool is_repeated = is_under_way(origin);
+  if (build_ && !is_repeated) return;  // It must wait until that has been dropped.
   replica_.accept_loss(order.loss, now);
   if (is_repeated || replica_.status().entering != origin) return;
   attempt_ = {.origin = origin, .is_source = order.loss.source == self_};
@@ -95,13 +100,23 @@ MembersReport LossOrders::obey(const ReadMembersBeyondDamage& /*order*/, Instant
   return report;
 }
 
+void LossOrders::advance() {
+  if (!build_) return;
+  building_time_ += build_->take_cpu_time();
+  if (!build_->is_done()) return;
+  const Slot origin = attempt_.origin;
+  if (!is_under_way(origin) || replica_.begin_history(origin, build_->snapshot())) build_.reset();
+}
+
 bool LossOrders::is_under_way(Slot origin) const {
   return origin != Slot{} && attempt_.origin == origin && replica_.status().entering == origin;
 }
 
 void LossOrders::begin_history(const AcceptLoss& order) {
-  if (!is_under_way(order.loss.origin) || storage::checksum(attempt_.holds, 0) != order.holds)
-    return;
+  if (!is_under_way(order.loss.origin) || attempt_.has_begun) return;
+  // A backup may have made it load its state again, since it read its tail.
+  const nopaxos::ReplicaStatus status = replica_.status();
+  if (is_replaying(status) || storage::checksum(attempt_.holds, 0) != order.holds) return;
   const std::optional holds = wire::decode<leases::Holds>(attempt_.holds);
   if (!holds) return;
   leases::Limits limits = in_file_;
@@ -116,24 +131,29 @@ void LossOrders::begin_history(const AcceptLoss& order) {
     }
     config.members = order.members;
   }
-  replica_.begin_history(
-      order.loss.origin,
-      machine_.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept, order.ended_ttl,
-                                  config, &*holds, attempt_.start.value));
+  attempt_.has_begun = true;
+  build_.emplace([&machine = machine_, limits, ended_ttl = order.ended_ttl, config, holds,
+                  records_at = attempt_.start] {
+    return machine.successor_snapshot(limits, leases::LeaseMachine::Keys::kKept, ended_ttl, config,
+                                      &*holds, records_at.value);
+  });
 }
 
 // Entries are read, and not executed, since one may be the request that crashes the state machine.
 // If that has halted the source, its tail begins there, and may have left memory.
 void LossOrders::read_tail(Slot after, Instant now) {
   const nopaxos::ReplicaStatus status = replica_.status();
-  const bool is_executing = status.executed < status.hard_state.sync_point && !status.halted;
   const bool is_of_later_history = replica_.origin() > after;
-  if ((attempt_.is_source || is_of_later_history) && (is_executing || status.rebuilding)) return;
+  if ((attempt_.is_source || is_of_later_history) && is_replaying(status)) return;
   if (is_of_later_history) {
     stop_machine_();
     leases::Tail tail =
         leases::tail_of_snapshot(machine_.cordons(), machine_.principals(), machine_.config());
-    tail.records.add(machine_.records().as_commits(), leases::FoundIn::kSnapshot);
+    // A source that is as far as this snapshot's own has the same records, or later ones.
+    const std::optional parent = nopaxos::made_from(replica_.log().tip());
+    if (!parent || parent->slot > after) {
+      tail.records.add(machine_.records().as_commits(), leases::FoundIn::kSnapshot);
+    }
     attempt_.tail = wire::encode(tail);
     return;
   }

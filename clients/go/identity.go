@@ -183,7 +183,14 @@ func (s *session) mayFit(t *task) bool {
 func shouldYieldNumber(refused *task) bool {
 	_, hasHandle := handleUsedBy(refused.op)
 	_, confirms := refused.op.(confirm)
-	return !hasHandle && !confirms && refused.number-refused.acknowledged > maxInFlight
+	return !hasHandle && !confirms && !mayOutliveALoss(refused.op) && refused.number-refused.acknowledged > maxInFlight
+}
+
+// mayOutliveALoss says whether `tidelock accept-loss` may give a barred write its effect, because one disk
+// logged a copy. Once such a write has been sent, it never ends as ErrNotExecuted.
+func mayOutliveALoss(op operation) bool {
+	_, cordons := op.(cordon)
+	return cordons
 }
 
 // requeue is for a write whose number has been barred or denied. It is ordinary again, and ahead of all later requests.
@@ -221,6 +228,8 @@ func (s *session) finishWrite(t *task, r result) {
 		s.end(t, reply{result: failed{failedInvalid, needsFinalize}})
 	case barred && t.yieldsNumber && !t.resolving:
 		s.requeue(t)
+	case barred && mayOutliveALoss(t.op):
+		s.end(t, reply{silence: ErrUnknown})
 	case barred:
 		s.end(t, reply{silence: ErrNotExecuted})
 	case t.replied && spends:

@@ -6,6 +6,7 @@
 #include "gateway/responses.h"
 #include "leases/admission/traits.h"
 #include "leases/operations/failures.h"
+#include "leases/operations/held.h"
 #include "leases/operations/relay.h"
 #include "net/clock.h"
 #include "wire/codec.h"
@@ -129,6 +130,11 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     if (const auto* failed = std::get_if<leases::Failed>(&result); failed && may_have_revoked_) {
       return refuse(refusal_for(*failed));
     }
+    if (const auto* failed = std::get_if<leases::Failed>(&result); failed && may_be_held(*failed)) {
+      Refusal refusal = refusal_for(*failed);
+      refusal.outcome = Outcome::kUnknown;
+      return answer(response_for(refusal));
+    }
     if (is_grant(result) && !won.empty() && is_stale(client, won.front().token)) {
       return refuse_stale(won);
     }
@@ -139,6 +145,13 @@ class WriteCall : public std::enable_shared_from_this<WriteCall> {
     }
     const auto* some = std::get_if<leases::AcquireSome>(&operation_);
     answer(response_for(result, won, waited, client::names_won(some, result)));
+  }
+
+  // `accept-loss` judges a logged write's form and its sender's rights, but nothing else.
+  [[nodiscard]] bool may_be_held(const leases::Failed& failed) const {
+    using enum leases::Failed::Reason;
+    return failed.reason != kInvalid && failed.reason != kDenied &&
+           leases::may_outlive_a_loss(leases::widen(operation_));
   }
 
   // This attempt or another has been queued, or may have.

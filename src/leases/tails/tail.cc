@@ -48,6 +48,21 @@ std::set<Bytes> changed_principals(std::span<const Tail> tails) {
   return principals;
 }
 
+TailAnchors longest_anchors(std::span<const Tail> tails, const std::set<Bytes>& changed) {
+  std::map<Bytes, Millis> longest;
+  for (const Tail& tail : tails) {
+    for (const TailWrite& each : tail.records.all) {
+      const Bytes& space = each.write.space;
+      const auto* grant = std::get_if<RecordWrite::GrantAnchor>(&each.write.step);
+      if (grant != nullptr &&
+          may_have_been_allowed({space, each.by}, tails.front().accounts, changed)) {
+        longest[space] = std::max(longest[space], grant->ttl);
+      }
+    }
+  }
+  return {{longest.begin(), longest.end()}};
+}
+
 Limits lowest(Limits one, const Limits& other) {
   const auto lower = [&](auto... limit) {
     ((one.*limit = std::min(one.*limit, other.*limit)), ...);
@@ -149,6 +164,8 @@ Holds holds_for(std::span<const Tail> tails, Serial serial) {
     }
   }
   for (const auto& [name, reason] : reasons) holds.cordons.push_back({name, reason});
+  if (holds.config.version >= nopaxos::kVersion5)
+    holds.anchors = longest_anchors(tails, principals);
   return holds;
 }
 

@@ -62,6 +62,27 @@ class TailReader {
                                     std::vector<Principal> accounts,
                                     const nopaxos::ClusterConfig& config);
 
+// The last field of Holds: the longest anchor that the tails ask for, in each space. It is empty
+// below cluster version 5, and then takes no byte, so that a replica of 0.5.0 reads those Holds.
+struct TailAnchors {
+  std::vector<std::pair<Bytes, Millis>> by_space;
+};
+
+template <wire::Writer Out>
+void put(Out& out, const TailAnchors& anchors) {
+  for (const auto& [space, ttl] : anchors.by_space) {
+    wire::put(out, space);
+    wire::put(out, ttl);
+  }
+}
+inline void get(wire::Cursor& in, TailAnchors& anchors) {
+  while (in.ok() && !in.rest().empty()) {
+    auto& [space, ttl] = anchors.by_space.emplace_back();
+    wire::get(in, space);
+    wire::get(in, ttl);
+  }
+}
+
 // What the first snapshot of the new history imposes. Its encoding is a format too.
 struct Holds {
   std::vector<Cordon> cordons;    // The operator's. Each has the reason that a tail gave, if any.
@@ -69,6 +90,7 @@ struct Holds {
   Serial serial = 0;              // For those keys: a fresh_serial().
   // The highest version and TTL ceiling, and the lowest of each limit, that may have been in force.
   nopaxos::ClusterConfig config;
+  TailAnchors anchors{};
 };
 
 // The configurations that may have been the last to be committed. The first is known to be

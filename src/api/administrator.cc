@@ -93,8 +93,22 @@ Result<Millis> Administrator::rival_time(const std::string& name, std::optional<
   return plain_call<leases::WaitLeft>(*engine_, ask).wait();
 }
 
-Result<Millis> Administrator::shorten_wait(Token loss, Millis longest_ttl, bool holders_are_gone) {
-  const leases::Operation shorten = leases::ShortenWait{{loss}, longest_ttl, holders_are_gone};
+Result<std::vector<leases::Action>> Administrator::actions() {
+  std::vector<leases::Action> all;
+  for (bool more = true; more;) {
+    const leases::Request read = leases::ListActions{all.empty() ? 0 : all.back().number};
+    Result<leases::Actions> page = plain_call<leases::Actions>(*engine_, read).wait();
+    if (!page) return page.failure();
+    all.insert(all.end(), page->actions.begin(), page->actions.end());
+    more = page->more;
+  }
+  return all;
+}
+
+Result<Millis> Administrator::shorten_wait(const leases::ShortenWait& word,
+                                           Millis longest_anchor_ttl) {
+  leases::Operation shorten = word;
+  if (longest_anchor_ttl > 0ms) shorten = leases::ShortenWaits{word, longest_anchor_ttl};
   return plain_call<leases::WaitLeft>(*engine_, shorten).wait();
 }
 

@@ -29,8 +29,9 @@ class Administrator {
   Result<std::optional<leases::Principal>> find(const std::string& name);  // In one read.
   // Sets that principal's rival's time, if one is given, and returns what it is then.
   Result<Millis> rival_time(const std::string& name, std::optional<Millis> time);
-  // Returns what is left of the wait. `loss` is the token above which the accepted loss went on.
-  Result<Millis> shorten_wait(Token loss, Millis longest_ttl, bool holders_are_gone);
+  // Returns what is left of the leases' wait. With zero, `word` covers anchors too.
+  Result<Millis> shorten_wait(const leases::ShortenWait& word, Millis longest_anchor_ttl = {});
+  Result<std::vector<leases::Action>> actions();  // All that the cluster remembers.
 
   Result<Revocation> revoke(const std::string& name, std::optional<Token> token,
                             const std::optional<Condition>& if_held = {});

@@ -109,6 +109,7 @@ void add_up(Commands& commands);
 void add_operations(Commands& commands);
 void add_trust_disks(Commands& commands);
 void add_accept_loss(Commands& commands);
+void add_shorten_wait(Commands& commands);
 void add_servers(Commands& commands);
 void add_monitoring(Commands& commands);
 void add_gateway(Commands& commands);

@@ -36,6 +36,7 @@ void add_all(Commands& commands) {
   add_backups(commands);
   add_trust_disks(commands);
   add_accept_loss(commands);
+  add_shorten_wait(commands);
   commands.begin_family("Principals and keys");
   add_principals(commands);
   add_cluster_key(commands);

@@ -104,9 +104,9 @@ std::optional<Ask> Fleet::use(Stake::Kind kind) {
 
 void Fleet::write(Ask ask, Operation operation) {
   ask.operation = operation;
-  const bool can_be_wrapped = !std::holds_alternative<Administer>(operation) &&
-                              !std::holds_alternative<ShortenWait>(operation) &&
-                              !std::holds_alternative<Relay>(operation);
+  const bool can_be_wrapped =
+      std::visit([]<class One>(const One&) { return std::constructible_from<LeaseOperation, One>; },
+                 operation);
   if (can_be_wrapped && dice_.one_in(4 * mix_.rare_odds)) {
     const StakePtr term = dice_.coin() ? pick(kLease) : nullptr;
     operation = on_condition(term ? Condition{term->name, term->handle.token} : Condition{},
@@ -145,7 +145,7 @@ void Fleet::ask_anything() {
   }
   if (dice_.one_in(30)) return send_copy();
   if (dice_.below(8) < mix_.gangs_in_8) return drive_gang();
-  if (dice_.one_in(mix_.is_stormy ? 4 : 40)) return harass_gang();
+  if (dice_.one_in(mix_.is_stormy ? 2 : 40)) return harass_gang();
   dice_.one_in(mix_.rare_odds) ? ask_rare() : ask_everyday();
 }
 
@@ -192,8 +192,11 @@ void Fleet::administer() {
       return write({}, Administer{name, Administer::Amend{policy}});
     case 2:
       return write({}, Administer{name, Administer::Rotate{dice_.millis(2000), true, serial}});
-    case 3:
-      return write({}, ShortenWait{state().registrar.loss(), kMinTtl + dice_.millis(300), true});
+    case 3: {
+      const ShortenWait word{state().registrar.loss(), kMinTtl + dice_.millis(300), dice_.coin()};
+      if (dice_.coin()) return write({}, word);
+      return write({}, ShortenWaits{word, kMinTtl + dice_.millis(3000)});
+    }
     default:
       return write({}, Administer{name, Administer::Add{policy, serial}});
   }

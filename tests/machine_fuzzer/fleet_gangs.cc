@@ -67,11 +67,13 @@ void Fleet::begin_gang(Ask ask) {
 void Fleet::harass_gang() {
   const StakePtr lease = drivers_[dice_.below(drivers_.size())];
   if (lease == nullptr || lease->members.empty()) return;
-  if (!dice_.one_in(3)) return acquire(lease->members[dice_.below(lease->members.size())], true);
+  if (dice_.coin()) return acquire(lease->members[dice_.below(lease->members.size())], true);
   if (lease->gang == Stake::Gang::kGranted && dice_.coin()) return write({}, Revoke{lease->name});
-  // This is refused at its first name, so it makes the lease yield and yet leaves it there.
+  // This is mostly refused at its first name. It then makes the lease yield, yet leaves it there.
   Ask ask = blank();
-  ask.names = {name(), lease->name};
+  const StakePtr& other = drivers_[dice_.below(drivers_.size())];
+  ask.names = {other != nullptr && other != lease ? other->name : name(), lease->name};
+  if (lease->members.size() % 2 == 0) ask.names[0] = lease->members.front();
   ask.secrets.push_back({dice_.bits()});
   ask.terms = {kMinTtl};
   write(ask, AcquireSome{{ask.names}, ask.secrets, ask.terms});

@@ -56,6 +56,7 @@ void Invariants::check_claims() {
   std::set<ByteView> all_names;
   std::map<ClientId, Members> members;
   std::map<Token, LeaseTime> idle_since;
+  std::map<PrincipalId, std::size_t> counted;
   std::size_t all = 0;
   std::size_t granted = 0;
   for (LaneNumber lane = 0; lane < state_.tables.count(); ++lane) {
@@ -65,6 +66,7 @@ void Invariants::check_claims() {
       const ByteView name = claim.name->text;
       names.insert(claim.name);
       ++all;
+      if (!claim.in_gang()) ++counted[claim.owner];
       require(state_.tables.lane_of(claim.token) == lane, "a token names its lane, {}", name);
       if (claim.in_gang()) {
         require(claims.gangs().find(claim.client) != nullptr, "a member has a gang, {}", name);
@@ -88,11 +90,21 @@ void Invariants::check_claims() {
   }
   idle_since_ = std::move(idle_since);
   require(!holders_ || granted == holders_->size(), "the history has no other holders");
-  require(began_at_version_2_ ||
-              all <= std::max(state_.limits.max_leases, state_.past_limits.max_leases),
-          "the table is no larger than a snapshot may be");
-  state_.claims.gangs().rows().for_each(
-      [&](Position, const Gang& gang) { check_gang(gang, members[gang.id]); });
+  require(
+      began_at_version_2_ || all <= state_.claims.most_rows(std::max(
+                                        state_.limits.max_leases, state_.past_limits.max_leases)),
+      "the table is no larger than a snapshot may be");
+  state_.claims.gangs().rows().for_each([&](Position, const Gang& gang) {
+    check_gang(gang, members[gang.id]);
+    if (!gang.is_over()) counted[state_.claims.find(gang.lease)->owner] += gang.size;
+  });
+  if (state_.config.version < nopaxos::kVersion5) return;
+  for (const auto& [owner, leases] : counted) {
+    const auto in_lane = [id = owner](const ClaimTable& lane) {
+      return lane.holdings_of(id).leases;
+    };
+    require(state_.tables.sum(in_lane) == leases, "a gang counts against its lease's owner alone");
+  }
 }
 
 void Invariants::check_gang(const Gang& gang, Members members) const {

@@ -36,16 +36,20 @@ Mix::Mix(Dice& dice) {
     rare_odds = 2;
     if (dice.coin()) step = dice.one_of<Duration>({3us, 20us, 100us});
   }
-  is_stormy = dice.one_in(3);
-  if (is_stormy) {
-    step = dice.one_of<Duration>({3ms, 20ms});
-    slots_in_doubt = 3000;
-    slots_of_calm = 20;
-    runners = dice.one_of({10, 40});
-    ttl_range = 50;
-    gangs_renewal_odds = 100;
-    records_in_10 = 0;
-  }
+  is_stormy = dice.coin();
+  if (!is_stormy) return;
+  step = dice.one_of<Duration>({20ms, 60ms});
+  slots_in_doubt = 3000;
+  slots_of_calm = 20;
+  runners = 10;
+  churn = 0;
+  names = dice.one_of({20, 60, 150});
+  ttl_range = 50;
+  shared_in_4 = dice.below(2);
+  rare_odds = dice.one_of({4, 12});
+  gangs_in_8 = 4;
+  gangs_renewal_odds = 100;
+  records_in_10 = 0;
 }
 
 Limits Mix::changed_limits(Dice& dice) const {

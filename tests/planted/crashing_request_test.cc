@@ -39,12 +39,17 @@ class CrashingRequest : public Losing {
     ASSERT_TRUE(
         std::regex_search(line, named, std::regex(R"( slot=(\d+) principal=1 connection=)")))
         << line;
+    EXPECT_TRUE(eventually([&] {
+      return testing::Value(tidelock("status"),
+                            Exits(3, "crashed while executing slot " + named.str(1)));
+    }));
     config.protocol.halt_at_slot = std::stoull(named.str(1));
     std::ofstream(file) << config::format(config, file);
     stop({0, 1, 2, 3, 4});
     run({0, 1, 2, 3, 4});
     cluster->await([](const ClusterStatus& status) { return !status.has_quorum(); }, 60s);
     EXPECT_THAT(tidelock("status"), Exits(3, "halt_at_slot has stopped"));
+    EXPECT_THAT(tidelock("status"), testing::Not(Exits(3, "crashed while")));
   }
 };
 

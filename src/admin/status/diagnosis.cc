@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "admin/status/proxy_diagnosis.h"
 #include "admin/status/repair_diagnosis.h"
@@ -51,6 +53,7 @@ class Diagnosis {
     }
     check_config_fingerprints();
     check_releases();
+    note_crashes();
     if (!status_.serving_as_reported()) explain_outage();
     note_absences();
     note_foreign_disks();
@@ -93,6 +96,23 @@ class Diagnosis {
                       std::max(upgrade->version, nopaxos::kOldestServedVersion)),
           is_lifted ? "restart it on the release of the other servers"
                     : std::string(kOldClusterRemedy));
+    }
+  }
+
+  void note_crashes() {
+    std::map<nopaxos::Slot, std::set<std::uint8_t>> by_slot;
+    const Indexes down = absent(kReplica);
+    for (const std::optional<SequencerReport>& sequencer : status_.sequencers) {
+      if (!sequencer) continue;
+      for (const Crash& crash : sequencer->crashes) {
+        if (std::ranges::count(down, crash.replica) > 0) by_slot[crash.slot].insert(crash.replica);
+      }
+    }
+    for (const auto& [slot, replicas] : by_slot) {
+      add(fmt::format("{} crashed while executing slot {}",
+                      names_of(kReplica, Indexes(replicas.begin(), replicas.end())), slot.value),
+          "if several did, no disk is lost, and a restart ends the same way; see their logs, and "
+          "docs/runbook.md#a-request-crashes-the-replicas");
     }
   }
 
@@ -407,6 +427,13 @@ class Diagnosis {
           "holders from before may still believe in their leases; run `tidelock shorten-wait` if "
           "nobody has (see its --help). After `init` or `restore`, clients also need a key from "
           "`tidelock write-principal-key`");
+    }
+    if (leader.anchors_in > leader.grants_in) {
+      add(fmt::format(
+              "some space grants no etcd lease for another {}, since a longer one from "
+              "before a loss may still be held",
+              config::duration_text(std::chrono::ceil<std::chrono::seconds>(leader.anchors_in))),
+          "that ends by itself; see docs/runbook.md#the-wait-after-a-loss");
     }
     if (status_.sequencers[*status_.active_sequencer()]->status.slows_lease_time) {
       const auto overdue = std::chrono::ceil<std::chrono::seconds>(leader.overdue_by);

@@ -22,7 +22,7 @@ inline std::string describe_wait(leases::Millis known_max_ttl) {
   return fmt::format(
       "YOU RUN `tidelock shorten-wait --longest-ttl TTL`, with the highest max_ttl that this "
       "cluster, or any from its backups, has had. The highest known here is {}, but a raise can "
-      "be missing",
+      "be missing. If etcd's clients had longer leases, add `--longest-anchor-ttl TTL`",
       config::duration_text(known_max_ttl));
 }
 

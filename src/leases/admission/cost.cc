@@ -52,7 +52,8 @@ std::size_t work_of_write(const Operation& operation) {
           [](const Revoke&) -> std::size_t { return 48; },
           [](const ClearWaitQueue&) -> std::size_t { return 16; },
           [](const Administer&) -> std::size_t { return 8; },
-          [](const auto&) -> std::size_t { return 1; },
+          [](const OneOf<Renew, Confirm, Release, Transfer, Redeem, HandOff, Resolve, ShortenWait,
+                         ShortenWaits> auto&) -> std::size_t { return 1; },
       },
       operation);
 }

@@ -39,6 +39,7 @@ struct TraitsOf {
   Traits operator()(const Resolve&) const { return {}; }
   Traits operator()(const Administer&) const { return {}; }
   Traits operator()(const ShortenWait&) const { return {}; }
+  Traits operator()(const ShortenWaits&) const { return {}; }
 };
 
 }  // namespace

@@ -245,11 +245,17 @@ Problem find_problem(const Operation& operation, const Limits& limits) {
           [](const Revoke& revoke) { return in_name(revoke.name); },
           [](const ClearWaitQueue& clear) { return in_name(clear.name); },
           [](const ShortenWait& shorten) { return in_ttl(shorten.longest_ttl, kWidestLimits); },
+          [](const ShortenWaits& shorten) {
+            return first_of({in_ttl(shorten.leases.longest_ttl, kWidestLimits),
+                             in_ttl(shorten.longest_anchor_ttl, {.max_ttl = kLongestAnchorTtl})});
+          },
           [](const Administer& request) {
             return first_of({in_size("name", request.principal, kMaxPrincipalName),
                              in_name(request.principal), in_change(request)});
           },
-          [](const auto&) { return Problem{}; },
+          [](const OneOf<Confirm, Release, Transfer, HandOff, Adopt, Resolve> auto&) {
+            return Problem{};
+          },
       },
       operation);
 }

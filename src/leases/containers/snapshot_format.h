@@ -9,6 +9,7 @@
 //   kChange   a Change; in the order of their revisions
 //   kBound    the number of a run of claims, and its LeaseTime in ExpiryIndex; all, in order
 //   kEndedTtl Registrar::ended_ttl(), unless that is zero
+//   kAnchorWait      a space's name and a LeaseTime, for each of AnchorWaits; from version 5 on
 //   kReceiptShapes   the TableShapes of the next two, before those; only if there was a receipt
 //   kReceipt         a Position and a PlainReceipt
 //   kWaitsReceipt    a Position and a Receipt that has a wait; only from cluster version 3 on
@@ -67,7 +68,8 @@ enum class RecordKind : std::uint8_t {
   kLane,
   kRecordStore,
   kExplainedChange,
-  kLast = kExplainedChange
+  kAnchorWait,
+  kLast = kAnchorWait
 };
 
 // No real count or time comes near this, and below it none can overflow.

@@ -167,6 +167,11 @@ void note_action(State& state, const Lane& lane, const Operation& operation, con
   } else if (const auto* shorten = std::get_if<ShortenWait>(&operation)) {
     if (!std::holds_alternative<WaitLeft>(result)) return;
     record("shorten-wait", {}, "longest_ttl", shorten->longest_ttl);
+  } else if (const auto* both = std::get_if<ShortenWaits>(&operation)) {
+    Details details;
+    details.add("longest_ttl", both->leases.longest_ttl);
+    details.add("longest_anchor_ttl", both->longest_anchor_ttl);
+    state.actions.record("shorten-wait", {}, details.text(), state.audit.actor());
   }
 }
 

@@ -129,7 +129,13 @@ void Dispatcher::span_lanes(const Write& write, const Account& account, Client& 
     return hand_over();
   }
   settle();
-  merger_.take(use, task.run(lanes, lanes.holdings_beside(task.first_lane(), owner), reply_));
+  // Earlier versions still count the claims that the request itself clears away.
+  const Holdings before = lanes.holdings_beside(task.first_lane(), owner);
+  const auto elsewhere = [&] {
+    const bool is_exact = state_.config.version >= nopaxos::kVersion5;
+    return is_exact ? lanes.holdings_beside(task.first_lane(), owner) : before;
+  };
+  merger_.take(use, task.run(lanes, elsewhere, reply_));
   lanes.recount(owner);
 }
 
@@ -243,7 +249,8 @@ void Dispatcher::do_part(const Lanes& lanes, Run& run, std::size_t part) {
   Outbox& outbox = run.shares[kHomeLane].outbox;
   Bytes reply;
   divert_to(&outbox);
-  outbox.add_reply(run.last->run(lanes, {}, reply));
+  outbox.add_reply(run.last->run(
+      lanes, [] { return Holdings{}; }, reply));
   divert_to(nullptr);
 }
 

@@ -60,6 +60,7 @@ ByteView Lane::run(const ReadTask& task) {
 }
 
 ByteView Lane::run(CloseTask /*task*/) {
+  if (number_ == kHomeLane) registrar.make_up_for_members();
   count_tokens_from(registrar.revision());
   // More claims go than come, however many steps each takes, or the high rows would never be swept.
   wait_queues.sweep(kExpiriesPerToken * issued_, issued_, issued_ + (issued_ + 3) / 4);

@@ -40,11 +40,10 @@ bool Lanes::surely_admit(LaneNumber lane, PrincipalId owner, const Quota& quota,
                          std::size_t claims) {
   if (owner >= by_owner_.size() || !by_owner_[owner]) return false;
   Ceiling& own = *by_owner_[owner];
-  Holdings most = home().registrar.holdings_of(owner);
-  most += {of_all_.leases, of_all_.waiters, own.leases, own.waiters};
+  Holdings most = home().claims.holdings_of(owner);
+  most += {of_all_.leases, of_all_.waiters, own.leases, own.waiters, of_all_.leases};
   const Limits& limits = commons_.limits;
-  if (most.all_leases + claims > limits.max_leases || most.leases + claims > quota.leases)
-    return false;
+  if (most.rows + claims > limits.max_leases || most.leases + claims > quota.leases) return false;
   if (may_wait && (most.all_waiters >= limits.max_waiters || most.waiters >= quota.waiters))
     return false;
   if (lane == kHomeLane) return true;
@@ -58,7 +57,7 @@ bool Lanes::surely_admit(LaneNumber lane, PrincipalId owner, const Quota& quota,
 Holdings Lanes::holdings_beside(LaneNumber lane, PrincipalId owner) const {
   Holdings sum;
   for (LaneNumber other = 0; other < tables_.count(); ++other) {
-    if (other != lane) sum += lanes_[other]->registrar.holdings_of(owner);
+    if (other != lane) sum += lanes_[other]->claims.holdings_of(owner);
   }
   return sum;
 }

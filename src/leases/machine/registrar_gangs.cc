@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "leases/admission/gang_names.h"
+#include "leases/machine/gang_at_work.h"
 #include "leases/machine/reads.h"
 #include "leases/machine/registrar.h"
 #include "leases/operations/failures.h"
@@ -28,6 +29,7 @@ bool is_waiting(const Result& result) {
 Result Registrar::gang_step(const Applicant& who, const GangStep& request) {
   const Claim* lease = find_live(request.lease);
   if (lease == nullptr || !lease->held()) return gone();
+  const GangAtWork noted(lease);
   const bool cancels = std::holds_alternative<GangStep::Cancel>(request.step);
   if (lease->revoked && !cancels) return revoked();
   if (lease->limit != kExclusive) return invalid_step("only an exclusive lease can have a gang");
@@ -180,7 +182,8 @@ Result Registrar::advance_gang(const Gang& gang, bool has_more) {
 
 std::size_t Registrar::claims_gained(const Claim& lease, PrincipalId heir) const {
   const Gang* gang = gangs_.of_lease(lease.token);
-  return gang != nullptr && gang->is_granted() ? 1 + members_gained(*gang, heir) : 1;
+  if (gang == nullptr || !gang->is_granted()) return 1;
+  return 1 + (version_ >= nopaxos::kVersion5 ? gang->size : members_gained(*gang, heir));
 }
 
 // A gang can return to a principal before all of its members have left it.

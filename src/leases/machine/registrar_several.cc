@@ -24,11 +24,12 @@ AcquireSome as_some(const AcquireAll& all) {
 Result Registrar::acquire_some(const Applicant& who, const AcquireSome& request) {
   return acquire_some(
       who, request, [this](std::size_t) -> Registrar& { return *this; },
-      [](std::size_t, absl::FunctionRef<Token()> issue) { return issue(); });
+      [](std::size_t, absl::FunctionRef<Token()> issue) { return issue(); },
+      [&] { return who.elsewhere; });
 }
 
 Result Registrar::acquire_some(const Applicant& who, const AcquireSome& request,
-                               LaneOfMember lane_of, GrantMember grant) {
+                               LaneOfMember lane_of, GrantMember grant, CountElsewhere elsewhere) {
   const Terms& terms = request.terms;
   const std::vector<Bytes>& names = request.candidates.names;
   const std::size_t wanted = request.secrets.size();
@@ -62,7 +63,8 @@ Result Registrar::acquire_some(const Applicant& who, const AcquireSome& request,
       return lane.refusal(*obstacle.name, terms.limit);
     }
   }
-  if (auto failure = lack_of_room(who, added)) return *failure;
+  if (auto failure = lack_of_room({who.caller, who.client, who.quota, elsewhere()}, added))
+    return *failure;
 
   std::ranges::sort(chosen);
   GrantedAll granted{std::vector<Token>(names.size()), terms.ttl};

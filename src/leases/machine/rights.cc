@@ -116,6 +116,7 @@ struct Guard {
   }
   Denial operator()(const Resolve&) const { return {}; }
   Denial operator()(const ShortenWait&) const { return need_cluster_key(); }
+  Denial operator()(const ShortenWaits&) const { return need_cluster_key(); }
   Denial operator()(const Administer&) const { return need_cluster_key(); }
 };
 

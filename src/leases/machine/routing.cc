@@ -64,7 +64,13 @@ LaneNumber gather(const Operation& operation, ClaimTables& tables) {
       },
       [&](const Preempt& preempt) { return call_home(preempt.acquire.name); },
       [&](const Cordon& cordon) { return call_home(cordon.name); },
-      [&](const auto& other) { return lane_of_subject(other, tables); },
+      [&](const OneOf<Acquire, Confirm, Renew, Release, Transfer, Redeem, HandOff, Adopt, SetValue,
+                      Revoke, ClearWaitQueue, Uncordon> auto& other) {
+        return lane_of_subject(other, tables);
+      },
+      // The wrappers do not come here.
+      [](const OneOf<RecordWrite, Resolve, Administer, ShortenWait, ShortenWaits, Relay,
+                     Conditional> auto&) { return kHomeLane; },
   };
   return visit_unwrapped(cases, operation);
 }

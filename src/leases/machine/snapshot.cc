@@ -121,6 +121,11 @@ void save(Bytes& out, State& state) {
     return true;
   });
   state.records.save_shapes(out);
+  for (const auto& [space, end] : state.registrar.anchor_waits().ends()) {
+    wire::put(out, RecordKind::kAnchorWait);
+    wire::put(out, space);
+    wire::put(out, end);
+  }
   if (state.registrar.ended_ttl() == Millis{}) return;
   wire::put(out, RecordKind::kEndedTtl);
   wire::put(out, state.registrar.ended_ttl());
@@ -407,6 +412,7 @@ bool SnapshotReader::read_record(wire::Cursor& in) {
   if (kind == RecordKind::kExplainedChange) return read_history<ExplainedChange>(in);
   if (kind == RecordKind::kHistoryMarks) return read_history<std::vector<History::TimeMark>>(in);
   if (kind == RecordKind::kEndedTtl) return read_ended_ttl(in);
+  if (kind == RecordKind::kAnchorWait) return read_anchor_wait(in);
   if (kind == RecordKind::kDoubt) return read_doubt(in);
   if (kind == RecordKind::kRivalTimes) return read_rival_times(in);
   if (kind == RecordKind::kReceiptShapes) return read_receipt_shapes(in);
@@ -461,7 +467,8 @@ bool SnapshotReader::read_header(wire::Cursor& in) {
 
 bool SnapshotReader::begin_lane(LaneNumber number, TableShape shape) {
   ClaimTable& table = state_.tables[number];
-  const std::uint32_t most = highest(state_.limits.max_leases, state_.past_limits.max_leases);
+  const std::size_t most =
+      table.most_rows(highest(state_.limits.max_leases, state_.past_limits.max_leases));
   if (!table.rows().begin_restore(shape, most)) return false;
   lanes_.push_back(
       {shape,
@@ -503,6 +510,16 @@ bool SnapshotReader::read_ended_ttl(wire::Cursor& in) {
   wire::get(in, ttl);
   if (in.ok()) state_.registrar.restore_ended_ttl(ttl);
   return in.ok();
+}
+
+bool SnapshotReader::read_anchor_wait(wire::Cursor& in) {
+  ByteView space;
+  LeaseTime end;
+  wire::get(in, space);
+  wire::get(in, end);
+  if (!in.ok() || state_.config.version < nopaxos::kVersion5) return false;
+  state_.registrar.anchor_waits().set(space, end);
+  return space.size() <= kMaxSpaceName && end < LeaseTime(Duration(kImplausible));
 }
 
 bool SnapshotReader::read_doubt(wire::Cursor& in) {

@@ -107,6 +107,7 @@ class SnapshotReader {
   template <class Part>
   bool read_history(wire::Cursor& in);
   bool read_ended_ttl(wire::Cursor& in);
+  bool read_anchor_wait(wire::Cursor& in);
   bool read_doubt(wire::Cursor& in);
   bool read_rival_times(wire::Cursor& in);
   bool read_receipt_shapes(wire::Cursor& in);

@@ -18,7 +18,8 @@ AcquireSome SpanningTask::request_of(const Operation& operation) {
   return all != nullptr ? as_some(*all) : std::get<AcquireSome>(operation);
 }
 
-ByteView SpanningTask::run(const Lanes& lanes, const Holdings& elsewhere, Bytes& out) const {
+ByteView SpanningTask::run(const Lanes& lanes, Registrar::CountElsewhere elsewhere,
+                           Bytes& out) const {
   const auto lane_of = [&](std::size_t member) -> Lane& {
     return lanes[ClaimTables::side_of(tokens[member])];
   };
@@ -27,7 +28,7 @@ ByteView SpanningTask::run(const Lanes& lanes, const Holdings& elsewhere, Bytes&
     lane_of(member).forget_reads();
     lane_of(member).wait_queues.begin_request();
   }
-  const Applicant who{logged->caller, client, account->policy.quota, elsewhere};
+  const Applicant who{logged->caller, client, account->policy.quota};
   const auto grant = [&](std::size_t member, absl::FunctionRef<Token()> issue) {
     Lane& lane = lane_of(member);
     const AuditContext::Acting acting(lane.audit, who.principal(), host);
@@ -37,7 +38,7 @@ ByteView SpanningTask::run(const Lanes& lanes, const Holdings& elsewhere, Bytes&
   const auto registrar_of = [&](std::size_t member) -> Registrar& {
     return lane_of(member).registrar;
   };
-  encode_result(registrar_of(0).acquire_some(who, request, registrar_of, grant), out);
+  encode_result(registrar_of(0).acquire_some(who, request, registrar_of, grant, elsewhere), out);
   return out;
 }
 

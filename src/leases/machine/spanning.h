@@ -27,8 +27,8 @@ struct SpanningTask {
       tokens{};  // Set aside for its candidates, in their lanes.
 
   [[nodiscard]] LaneNumber first_lane() const { return ClaimTables::side_of(tokens.front()); }
-  // Replaces `out` with its encoded Result. `elsewhere` is beside its first lane.
-  ByteView run(const Lanes& lanes, const Holdings& elsewhere, Bytes& out) const;
+  // Replaces `out` with its encoded Result. `elsewhere` counts beside its first lane.
+  ByteView run(const Lanes& lanes, Registrar::CountElsewhere elsewhere, Bytes& out) const;
 };
 
 }  // namespace tidelock::leases

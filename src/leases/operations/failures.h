@@ -43,12 +43,11 @@ inline Failed ttl_too_long(Millis ttl, Millis longest) {
                       ttl.count(), longest.count())};
 }
 
-inline Failed quarantined(Duration left) {
-  return {
-      Failed::Reason::kFull,
-      fmt::format("the cluster is new, or was restored from a backup or lost saved writes, and "
-                  "grants nothing for another {} s, while a holder from before may still believe",
-                  std::chrono::ceil<std::chrono::seconds>(left).count())};
+inline Failed quarantined(Duration left, std::string_view what = "nothing") {
+  return {Failed::Reason::kFull,
+          fmt::format("the cluster is new, or was restored from a backup or lost saved writes, and "
+                      "grants {} for another {} s, while a holder from before may still believe",
+                      what, std::chrono::ceil<std::chrono::seconds>(left).count())};
 }
 
 // Such a refusal ends by itself, so a call that may wait asks again.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <concepts>
 #include <cstdint>
 #include <optional>
 #include <variant>
@@ -170,10 +171,18 @@ struct Administer {
 };
 
 // WaitLeft. An operator's word that no lease from before an accepted loss was longer than this.
+// From cluster version 5 on, the latest word counts until grants begin. Before, the shortest does.
 struct ShortenWait {
   Token loss;  // The token above which that loss went on. The word is refused for any other.
   Millis longest_ttl{};
   bool holders_are_gone = false;  // Otherwise it is refused if a longer lease is known.
+};
+
+// The same, with a word of its own for anchors, which can be longer than max_ttl. Only anchors wait
+// for that. With `holders_are_gone`, no space waits for a longer one that it is known to have had.
+struct ShortenWaits {
+  ShortenWait leases;
+  Millis longest_anchor_ttl{};
 };
 
 // HandedOff: the holder has stopped believing, and the lease is kept for one TTL for an Adopt.
@@ -292,7 +301,11 @@ struct Relay {
 using Operation =
     std::variant<Renew, Acquire, AcquireAll, Confirm, Release, Transfer, Redeem, Revoke, Resolve,
                  Administer, ClearWaitQueue, ShortenWait, Relay, HandOff, Adopt, SetValue, Cordon,
-                 Uncordon, Preempt, Conditional, GangStep, RecordWrite, AcquireSome>;
+                 Uncordon, Preempt, Conditional, GangStep, RecordWrite, AcquireSome, ShortenWaits>;
+
+// A visitor of operations names each, and has no default case. So a new one cannot be overlooked.
+template <class Given, class... Kinds>
+concept OneOf = (std::same_as<Given, Kinds> || ...);
 
 // Requests.
 

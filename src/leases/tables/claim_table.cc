@@ -93,6 +93,7 @@ void ClaimTable::count(const Claim& claim) {
 void ClaimTable::count_members(const Claim& claim, int change) {
   if (!claim.in_gang()) [[likely]]
     return;
+  change > 0 ? member_rows_.add(claim.owner, change) : member_rows_.remove(claim.owner, -change);
   const auto entry = members_owned_.try_emplace({claim.client, claim.owner}).first;
   entry->second += change;
   if (entry->second == 0) members_owned_.erase(entry);

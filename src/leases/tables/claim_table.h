@@ -33,6 +33,24 @@ void save(Bytes& out, Position position, const Claim& claim);
 void save_unamended(Bytes& out, Position position, const Claim& claim);
 void prefetch_to_save(const Claim& claim);
 
+// What counts against the limits on claims, and against one principal's quotas.
+struct Holdings {
+  std::size_t all_leases = 0;  // With tickets and waiters.
+  std::size_t all_waiters = 0;
+  std::size_t leases = 0;
+  std::size_t waiters = 0;
+  std::size_t rows = 0;  // Unlike `all_leases`, with the members of gangs that have ended.
+
+  Holdings& operator+=(const Holdings& more) {
+    all_leases += more.all_leases;
+    all_waiters += more.all_waiters;
+    leases += more.leases;
+    waiters += more.waiters;
+    rows += more.rows;
+    return *this;
+  }
+};
+
 // Stores the claims, and keeps their indexes in step. It knows none of the rules.
 class ClaimTable {
  public:
@@ -130,7 +148,11 @@ class ClaimTable {
   [[nodiscard]] const OverdueTally& overdue() const { return overdue_; }
   [[nodiscard]] const Usage& by_owner() const { return by_owner_; }
   [[nodiscard]] const Usage& waiters_by_owner() const { return waiters_by_owner_; }
-  [[nodiscard]] const Usage& members_queued() const { return members_queued_; }
+  [[nodiscard]] Holdings holdings_of(PrincipalId owner) const;
+  // The most that a table has. As many as the limit may be those of gangs that have ended.
+  [[nodiscard]] std::size_t most_rows(std::size_t max_leases) const {
+    return version_ >= nopaxos::kVersion5 ? 2 * max_leases : max_leases;
+  }
   // How many members of that gang have a claim of that principal's.
   [[nodiscard]] std::uint32_t members_owned(ClientId gang, PrincipalId owner) const;
   [[nodiscard]] GangTable& gangs() { return gangs_; }
@@ -200,7 +222,25 @@ class ClaimTable {
   Usage by_owner_;
   Usage waiters_by_owner_;
   Usage members_queued_;
+  Usage member_rows_;
   absl::btree_map<std::pair<ClientId, PrincipalId>, int> members_owned_;
 };
+
+// A gang counts as waiters, in full, from its first request to its grant, and only if it may wait.
+// From cluster version 5 on it counts as leases likewise, until the request that ends it or passes
+// it on. Before, its members count until the gang's work has reached them.
+inline Holdings ClaimTable::holdings_of(PrincipalId owner) const {
+  const std::size_t rows =
+      size() + (version_ >= nopaxos::kVersion3 ? gangs_.unjoined() : gangs_.promised().total());
+  const bool by_gangs = version_ >= nopaxos::kVersion5;
+  const std::size_t leases = by_owner_.of(owner);
+  return {.all_leases = by_gangs ? size() - member_rows_.total() + gangs_.members().total() : rows,
+          .all_waiters = waiters() - members_queued_.total() + gangs_.waiters().total(),
+          .leases = by_gangs ? leases - member_rows_.of(owner) + gangs_.members().of(owner)
+                             : leases + gangs_.promised().of(owner),
+          .waiters =
+              waiters_by_owner_.of(owner) - members_queued_.of(owner) + gangs_.waiters().of(owner),
+          .rows = rows};
+}
 
 }  // namespace tidelock::leases

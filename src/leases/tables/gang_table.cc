@@ -145,6 +145,7 @@ const Gang& GangTable::index(const Gang& gang) {
     if (gang.waits) waiters_.add(gang.owner, gang.size);
   }
   promised_.add(gang.owner, gang.promised);
+  if (!gang.is_over()) members_.add(gang.owner, gang.size);
   return gang;
 }
 
@@ -160,6 +161,7 @@ void GangTable::unindex(const Gang& gang) {
     if (gang.waits) waiters_.remove(gang.owner, gang.size);
   }
   promised_.remove(gang.owner, gang.promised);
+  if (!gang.is_over()) members_.remove(gang.owner, gang.size);
 }
 
 void GangTable::remove(const Gang& gang) {

@@ -174,6 +174,8 @@ class GangTable {
   [[nodiscard]] std::size_t unjoined() const { return unjoined_; }
   // All the members of the pending gangs that may wait.
   [[nodiscard]] const Usage& waiters() const { return waiters_; }
+  // All the members of the gangs that are not over, by the owners of those gangs.
+  [[nodiscard]] const Usage& members() const { return members_; }
   [[nodiscard]] GangNames& names() { return names_; }
   [[nodiscard]] const GangNames& names() const { return names_; }
 
@@ -206,6 +208,7 @@ class GangTable {
   absl::btree_map<std::pair<LeaseTime, ClientId>, const Gang*> pending_;
   Usage promised_;
   Usage waiters_;
+  Usage members_;
   std::size_t unjoined_ = 0;
 };
 

@@ -20,7 +20,8 @@ void NameIndex::erase(Name& name) {
   order_.remove(name);
   by_text_.erase(name, name.hash);
   discard(name);
-  poison(name);
+  poison(name.holders);  // NameOrder reads the rest, to tell that the name has gone.
+  poison(name.wait_queue);
 }
 
 void NameIndex::prefetch_to_add(std::size_t count, PrefetchBurst& burst) const {

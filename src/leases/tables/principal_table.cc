@@ -281,9 +281,11 @@ Result PrincipalTable::remove(const Account& account) {
 
 Principal PrincipalTable::describe(const Account& account) const {
   const PrincipalId id = principal_of(account.credential);
-  const auto in_all_lanes = [&](auto usage) {
-    return static_cast<std::uint32_t>(
-        claims_.sum([&](const ClaimTable& lane) { return (lane.*usage)().of(id); }));
+  // Earlier versions give the rows, with those of gangs that have ended or passed on.
+  const auto in_all_lanes = [&](std::size_t Holdings::*count, auto rows) {
+    return static_cast<std::uint32_t>(claims_.sum([&](const ClaimTable& lane) -> std::size_t {
+      return version_ >= nopaxos::kVersion5 ? lane.holdings_of(id).*count : (lane.*rows)().of(id);
+    }));
   };
   return {.name = account.name,
           .credential = account.credential,
@@ -293,8 +295,8 @@ Principal PrincipalTable::describe(const Account& account) const {
           .policy = account.policy,
           .amendments = account.amendments,
           .clients = clients_.by_owner().of(id),
-          .leases = in_all_lanes(&ClaimTable::by_owner),
-          .waiters = in_all_lanes(&ClaimTable::waiters_by_owner),
+          .leases = in_all_lanes(&Holdings::leases, &ClaimTable::by_owner),
+          .waiters = in_all_lanes(&Holdings::waiters, &ClaimTable::waiters_by_owner),
           .results = clients_.results_by_owner().of(id)};
 }
 

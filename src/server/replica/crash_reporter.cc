@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/last_words.h"
+#include "leases/machine/gang_at_work.h"
 #include "leases/operations/principal.h"
 #include "nopaxos/execution.h"
 
@@ -51,7 +52,8 @@ void on_fatal_signal(int signal, siginfo_t* info, void* /*context*/) {
 
 }  // namespace
 
-CrashReporter::CrashReporter(std::string server) : server_(std::move(server)) {
+CrashReporter::CrashReporter(std::string server, Tell tell)
+    : server_(std::move(server)), tell_(std::move(tell)) {
   struct sigaction action {};
   action.sa_sigaction = on_fatal_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
@@ -80,19 +82,28 @@ void CrashReporter::report() const {
   fmt::format_to(fmt::appender(line),
                  R"(level=critical server={} event="state machine crashed" slot={})", server_,
                  execution.slot.value);
-  if (const nopaxos::Request* request = execution.request) {
-    const nopaxos::ConnectionId connection = request->caller.connection;
-    fmt::format_to(fmt::appender(line), R"( principal={} connection={:016x}{:016x} excerpt=")",
-                   leases::principal_of(request->caller.credential), connection.high,
-                   connection.low);
-    for (const char byte : request->body.substr(0, kExcerptBytes)) {
+  const auto quote = [&](ByteView key, ByteView text) {
+    fmt::format_to(fmt::appender(line), R"( {}=")", key);
+    for (const char byte : text.substr(0, kExcerptBytes)) {
       line.push_back(absl::ascii_isprint(byte) && byte != '"' && byte != '\\' ? byte : '.');
     }
     line.push_back('"');
+  };
+  const leases::GangAtWork::Note& gang = leases::GangAtWork::note;
+  if (const nopaxos::Request* request = execution.request) {
+    const nopaxos::ConnectionId connection = request->caller.connection;
+    fmt::format_to(fmt::appender(line), " principal={} connection={:016x}{:016x}",
+                   leases::principal_of(request->caller.credential), connection.high,
+                   connection.low);
+    quote("excerpt", request->body);
+  } else if (gang.size > 0) {
+    fmt::format_to(fmt::appender(line), " principal={}", gang.owner);
   }
+  if (gang.size > 0) quote("gang", {gang.name.data(), gang.size});
   fmt::format_to(fmt::appender(line), " advice=\"see docs/runbook.md#{}\"\n",
                  "a-request-crashes-the-replicas");
   write_last_words({line.data(), line.size()});
+  if (tell_) tell_(execution.slot);
 }
 
 }  // namespace tidelock::server

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <string>
+
+#include "protocol/entry.h"
 
 namespace tidelock::server {
 
@@ -17,15 +20,19 @@ class CrashReporter {
     ~Scope();
   };
 
-  explicit CrashReporter(std::string server);
+  using Tell = std::function<void(nopaxos::Slot)>;  // It must be safe in a signal handler.
+
+  explicit CrashReporter(std::string server, Tell tell = {});
   CrashReporter(const CrashReporter&) = delete;
   ~CrashReporter();
 
-  // Writes that line, unless this thread is executing no slot. Safe in a signal handler.
+  // Writes that line and tells of it, unless this thread is executing no slot. Safe in a signal
+  // handler.
   void report() const;
 
  private:
   std::string server_;
+  Tell tell_;
 };
 
 }  // namespace tidelock::server

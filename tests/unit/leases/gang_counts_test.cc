@@ -39,6 +39,55 @@ TEST_F(GangCounts, OneThatPassesToAnotherPrincipalCountsOnce) {
   EXPECT_TRUE(is<Granted>(bob.try_acquire("after")));
 }
 
+TEST_F(GangCounts, OneThatHasEndedCountsNoLongerAgainstAQuotaOrTheLimit) {
+  service.machine.configure(first_config(support::with_long_leases({.max_leases = 3001})));
+  User owner = user_with({{{Right::kHold, ""}}, {.leases = 3001}});
+  for (std::size_t round = 0; round < 6; ++round) {
+    Job job(owner, "job", machines(3000, 3000 * round));
+    job.ask();
+    if (round % 2 == 0) {
+      ASSERT_EQ(stage(job), kHeld);
+    }
+    EXPECT_EQ(reason(owner.try_acquire("more")), Reason::kFull);
+    EXPECT_EQ(reason(ada.try_acquire("more")), Reason::kFull);
+    EXPECT_LE(claims(), 3001) << "the new members have paid for the removal of the old";
+    owner.release(job.lease);
+    EXPECT_EQ(as<Principals>(service.send(ListPrincipals{"default"})).principals.at(0).leases, 0);
+  }
+}
+
+TEST_F(GangCounts, ATableThatEndedGangsTakeOverTheLimitSurvivesASnapshot) {
+  service.machine.configure(first_config(support::with_long_leases({.max_leases = 3001})));
+  Job job(ada, "job", machines(3000));
+  ASSERT_EQ(win(job, "job").size(), 3000);
+  ada.release(job.lease);
+  AcquireAll all{{}, {1s}};
+  for (const Bytes& name : machines(16, 3000)) all.members.push_back({name, ada.new_secret()});
+  ASSERT_TRUE(is<GrantedAll>(ada.write(all)));
+  EXPECT_GT(claims(), 3001);
+}
+
+TEST_F(GangCounts, OneThatHasPassedOnCountsOnlyAgainstItsHeir) {
+  User owner = user_with({{{Right::kHold, ""}}, {.leases = 3001}});
+  User heir = user_with({{{Right::kHold, ""}}, {.leases = 3001}});
+  Job job(owner, "job", machines(3000));
+  ASSERT_EQ(win(job, "job").size(), 3000);
+  ASSERT_TRUE(is<HandedOff>(owner.write(HandOff{job.lease})));
+  ASSERT_TRUE(is<Adopted>(heir.write(Adopt{job.lease, heir.new_secret()})));
+  Job next(owner, "next", machines(3000, 3000));
+  EXPECT_TRUE(is<GangState>(next.begin(0ms)));
+  EXPECT_EQ(reason(heir.try_acquire("more")), Reason::kFull);
+}
+
+TEST_F(GangCounts, APreemptorTakesTheRoomOfItsOwnPlainWait) {
+  User scheduler = user_with({{{Right::kAdmin, ""}}, {.leases = 1, .waiters = 1}});
+  bob.hold("printer");
+  scheduler.queue("printer");
+  EXPECT_TRUE(
+      is<Queued>(scheduler.write(Preempt{{"printer", scheduler.new_secret(), {1s}, 1min}})));
+  EXPECT_EQ(claims(), 2);
+}
+
 TEST_F(GangCounts, OneThatPassesToAnotherPrincipalAndBackCountsOnce) {
   User owner = user_with({{{Right::kHold, ""}}, {.leases = 7000}});
   Job job(owner, "job", machines(3000));

@@ -62,8 +62,9 @@ struct Outputs : nopaxos::OutputSink {
 class Service {
  public:
   explicit Service(const Limits& limits = {},
-                   nopaxos::ClusterVersion version = nopaxos::kLatestVersion)
-      : machine(support::with_long_leases(limits)) {
+                   nopaxos::ClusterVersion version = nopaxos::kLatestVersion,
+                   const LaneSettings& lanes = {})
+      : machine(support::with_long_leases(limits), lanes) {
     if (version > nopaxos::kVersion1) {
       nopaxos::ClusterConfig config = first_config(support::with_long_leases(limits));
       config.version = version;

@@ -310,6 +310,23 @@ TEST_F(Overdue, ItsPrincipalSetsTheRivalsTime) {
   EXPECT_EQ(doubt_for(1min, tries(bob, "plotter"), kTick), 3s);
 }
 
+TEST(OverdueInSeveralLanes, LeasesThatYieldToAnAcquireLeaveItTheirRoom) {
+  Service service({.max_leases = 8}, nopaxos::kLatestVersion, {.spread_from = 0});
+  User dead(service);
+  User successor(service);
+  AcquireAll all{{}, {3s}};
+  for (const Bytes& name : machines(8)) all.members.push_back({name, dead.new_secret()});
+  as<GrantedAll>(dead.write(all));
+  Result result = Busy{};
+  while (is<Busy>(result) && service.clock < 1min) {
+    service.machine.note_doubt();
+    service.tick_at(service.clock + 200ms);
+    result = successor.write(all);
+  }
+  EXPECT_TRUE(is<GrantedAll>(result));
+  EXPECT_EQ(service.machine.census().overdue.yielded, 8);
+}
+
 TEST(RivalTime, NeedsClusterVersion4) {
   Service service({}, nopaxos::kVersion3);
   EXPECT_TRUE(is_unsupported(

@@ -79,8 +79,8 @@ TEST(Sweep, CallsEndInTimeThoughANeededSlowDiskMustWriteASnapshot) {
 }
 
 // Whether the seed passes. It may miss only that bound.
-bool keeps(std::uint64_t seed, const std::string& bound) {
-  const Sweep result = sweep(seed, 1, 1);
+bool keeps(std::uint64_t seed, const std::string& bound, const std::string& trial = {}) {
+  const Sweep result = sweep(seed, 1, 1, 1, trial);
   EXPECT_THAT(result.violations, testing::Each(testing::Pair(seed, testing::HasSubstr(bound))));
   return result.violations.empty();
 }
@@ -89,8 +89,12 @@ TEST(UntracedSeeds, AFleetIsNormalSoonAfterAFloodBegins) {
   KNOWN_ISSUE(keeps(71'232'715'973'723'040, "the fleet is normal again in time"));
 }
 
+// With the trial forced, these are all that miss it among the first 1,500 seeds.
 TEST(UntracedSeeds, SixFailoversKeepNoShortLeaseAlive) {
-  KNOWN_ISSUE(keeps(54'496'076'559'810'701, "failovers keep no lease alive"));
+  const auto passes = [](std::uint64_t seed) {
+    return keeps(seed, "failovers keep no lease alive", "repeated failovers");
+  };
+  KNOWN_ISSUE(std::ranges::all_of(std::array{34, 309, 445}, passes));
 }
 
 TEST(Sweep, ASeedReplaysExactly) {

@@ -12,7 +12,7 @@ With the same damage on every disk that has an entry, a committed write is gone 
 | damaged | remedy | needs |
 |---|---|---|
 | the snapshot, or any entry up to the sync point | a new snapshot, even of the same slot | a state that has run only committed slots |
-| the entries after the snapshot | one write that keeps the log up to the snapshot's slot, and has all later entries again | those entries in memory |
+| the entries after the snapshot | one write that has all the entries in memory again | those entries in memory |
 
 Recovery already understood such a write, since a view change makes the same one, so no format changed. The old segments are dropped only once it is synced, and a power cut before then leaves the disk as it was.
 While slots are being committed, the replica still prefers the snapshot: the rewrite can be 384 MiB in one write, which a serving group should not wait for.
@@ -20,7 +20,11 @@ Three ways of asking for a repairing snapshot became one, `Snapshotter::mends_da
 
 **A wrong guess:** that a new snapshot of the same slot would reach laggards by itself. A donor kept its loan of the damaged file, since the two had the same prefix. It now compares the files.
 
-**Cost.** In an outage, one write of the log since the snapshot. An election that begins just then waits for that write.
+**The first fix lost data** (found by an independent test, review-a1). A leader with a damaged snapshot wrote the entries after it again, and dropped the old segments. Those still had every slot that the snapshot covered, and a restart would have repaired the disk from them.
+The repair relied on the very file that it had found damaged. Now nothing is rewritten beside a damaged snapshot, and a rewrite has all the entries in memory, in case the snapshot has damage that is yet to be found.
+`Disks.ALeaderKeepsTheEntriesThatItsDamagedSnapshotCovers` fails without that.
+
+**Cost.** In an outage, one write of the log that is in memory. An election that begins just then waits for that write.
 
 **Tests.** `Disks.ALeadersEntriesThatAreOverwrittenDuringAnOutage…` and `Disks.EntriesThatHaveLeftMemoryAndASnapshot…` replace the expected failure `Disks.BytesThatAreOverwrittenDuringAnOutage…`.
 `Scrub.APowerCutAtAnyWriteLosesNothingWhileTheLogIsWrittenAgain` cuts the power at each write.

@@ -22,6 +22,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A mend begins once nothing has been committed for 20 failure timeouts.
+constexpr Duration kTimeoutInAnOutage = 250ms;
+constexpr Duration kTimeToMendInAnOutage = 20 * kTimeoutInAnOutage + 2s;
+
 class Disks : public Running {
  protected:
   void write_config() { std::ofstream(file) << format(config, file); }
@@ -126,10 +130,13 @@ class Disks : public Running {
   }
   // A leader goes on to run slots that are never committed. A follower is never elected.
   std::uint8_t start_and_leave_one_replica(bool leader) {
-    config.protocol.failure_timeout = 1s;
+    config.protocol.failure_timeout = kTimeoutInAnOutage;
     start();
     hold_printer();
     write_several_segments();
+    return leave_one_replica(leader);
+  }
+  std::uint8_t leave_one_replica(bool leader) {
     std::this_thread::sleep_for(2s);  // The latest pages are read back.
     const std::uint8_t leads = await_committed_on(5).leader().value();
     const std::uint8_t left = leader ? leads : (leads + 1) % 5;
@@ -329,6 +336,24 @@ TEST_F(Disks, EntriesThatHaveLeftMemoryAndASnapshotAreMendedDuringAnOutage) {
   EXPECT_TRUE(printer_is_held());
 }
 
+TEST_F(Disks, ALeaderKeepsTheEntriesThatItsDamagedSnapshotCovers) {
+  config.protocol.failure_timeout = kTimeoutInAnOutage;
+  config.layout.segment_bytes = storage::Layout().segment_bytes;
+  config.protocol.snapshot_after_bytes = 256 << 10;
+  config.protocol.log_tail_bytes = 0;
+  start();
+  hold_printer();
+  write_several_segments();
+  const std::uint8_t leader = leave_one_replica(/*leader=*/true);
+  ASSERT_GT(await_status_of(leader, [](auto&) { return true; }).replicas[leader]->status.trimmed,
+            nopaxos::Slot{});
+  const storage::SegmentNumber first = newest_segment(leader).oldest;
+  for (const char* name : {"snapshot-000", "snapshot-001"}) overwrite(leader, name, storage::kPage);
+  await_status_of(leader, [](const auto& it) { return it.damaged; });
+  std::this_thread::sleep_for(kTimeToMendInAnOutage);
+  EXPECT_EQ(newest_segment(leader).oldest, first);
+}
+
 // Only a snapshot could stand in for those entries, and a leader's state is ahead of the commits.
 TEST_F(Disks, ALeadersEntriesThatHaveLeftMemoryAreMendedDuringAnOutage) {
   config.layout.resident_log_bytes = 0;
@@ -337,7 +362,7 @@ TEST_F(Disks, ALeadersEntriesThatHaveLeftMemoryAreMendedDuringAnOutage) {
   const ClusterStatus damaged = await_status_of(leader, [](const auto& it) { return it.damaged; });
   EXPECT_THAT(diagnose(damaged, config),
               testing::Contains(testing::Field(&Finding::problem, HasSubstr("has damaged files"))));
-  std::this_thread::sleep_for(4s);
+  std::this_thread::sleep_for(kTimeToMendInAnOutage);
   KNOWN_ISSUE(lost_disks_after_a_restart() == 0);
 }
 

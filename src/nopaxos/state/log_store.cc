@@ -233,10 +233,9 @@ bool LogStore::is_damaged() const {
 void LogStore::rewrite_damaged() {
   const std::optional<Slot> damaged = wal_.damaged_through();
   if (!damaged || !wal_.ready()) return;
-  if (*damaged > snapshot_slot_) {
-    if (last_evicted_ > snapshot_slot_) return;
-    written_ = std::min(written_, snapshot_slot_);
-  }
+  const Slot resident_after = std::max(log_.trimmed(), last_evicted_);
+  if (std::min(*damaged, resident_after) > snapshot_slot_) return;
+  if (*damaged > resident_after) written_ = std::min(written_, resident_after);
   must_write_ = true;
 }
 

@@ -75,8 +75,8 @@ class LogStore {
   // The last slot whose entry may be damaged on the disk, by the scrub or by a read for a peer.
   [[nodiscard]] Slot last_damaged() const;
   [[nodiscard]] bool is_damaged() const;  // A restart would meet that damage.
-  // The next write takes the WAL a step toward dropping its damaged files. It has the entries that
-  // only they hold, if those are all in memory.
+  // The next write takes the WAL a step toward dropping its damaged files. It has all the entries
+  // that are in memory, which must reach back to the snapshot. That snapshot must be sound.
   void rewrite_damaged();
 
   void note_syncs();

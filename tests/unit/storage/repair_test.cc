@@ -165,8 +165,7 @@ TEST(Repair, TheHeaderOfASegmentThatTheLogStillNeedsTakesNoPeer) {
   int alarms = 0;
   for (int step = 1; step <= 100; ++step) {
     alarms += machine.storage->scrub(Instant(step * 1h)) ? 1 : 0;
-    const bool awaits_snapshot =
-        machine.wal().damaged_through() > machine.snapshots().latest()->prefix().mark.slot;
+    const bool awaits_snapshot = alarms > 0 && !machine.snapshots().latest();
     machine.write(machine.log.size(), awaits_snapshot ? 1 : 0);
     if (!awaits_snapshot) continue;
     machine.snapshots().begin(machine.log.back().prefix);

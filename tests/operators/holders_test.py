@@ -72,12 +72,12 @@ class Holders(Running):
         time.sleep(8)
         self.assertEqual([name for name in names if self.remaining_ms(name) > 0], names)
 
-    def holders_end_only_with(self, program, *names):
+    def holders_end_only_with(self, program, *names, saying="left to expire"):
         log = self.folder / "bash.log"
         time.sleep(1)
-        self.assertNotIn("left to expire", log.read_text())
+        self.assertNotIn(saying, log.read_text())
         os.kill(program, signal.SIGKILL)
-        eventually(lambda: log.read_text().count("left to expire") == len(names))
+        eventually(lambda: log.read_text().count(saying) == len(names))
 
     def test_a_holder_ends_with_its_script_though_its_parent_exited_at_once(self):
         script = self.script('for name in one two; do read -r line < <(parent=$BASHPID;'
@@ -158,10 +158,12 @@ sys.stdin.read()""")
 
     @unittest.skipUnless(os.getuid() == 0, "only root can make a PID namespace")
     def test_a_holder_in_its_own_pid_namespace_ends_with_its_script(self):
-        script = self.script('exec 3< <(unshare --pid --fork --mount-proc "$0" campaign job --while-read --ttl 10m --timeout 60s);'
-                             ' read -r line <&3; echo "$line"; read')
+        script = self.script('exec 3< <(unshare --pid --fork --mount-proc "$0" campaign job --while-read --ttl 10m --timeout 60s;'
+                             ' echo "exit=$?" >&2); read -r line <&3; echo "$line"; read')
         self.assertIn(b"token=", script.stdout.readline())
-        self.holders_end_only_with(script.pid, "job")
+        # Its exit ends the namespace, and so may cut off its last line.
+        self.holders_end_only_with(script.pid, "job", saying="exit=4")
+        self.assertGreater(self.remaining_ms("job"), 0)
 
     def test_a_holder_with_no_reader_outlives_its_next_line(self):
         holder = self.spawn("acquire", "printer", "--hold", "--ttl", "8s", "--timeout", "60s", stdout=subprocess.PIPE)

@@ -79,18 +79,18 @@ class StuckCluster(Configured):
             self.ask("renew", handle)
         self.assertEqual(self.ask("get", "head")[0]["holders"], [])
         self.acquire("new")
-        self.must("wait-healthy", "--timeout", "60s")
+        self.must("wait-healthy")
         self.assertEqual([replica.poll() for replica in self.replicas], [None] * 5)
 
     def test_at_its_version_a_corrected_shorten_wait_is_refused(self):
-        self.must("wait-healthy", "--timeout", "60s")
+        self.must("wait-healthy")
         for index in range(3):
             self.replicas[index].kill()
             self.replicas[index].wait()
             shutil.rmtree(self.folder / f"replica-{index}")
         self.start("replica", range(3))
-        code = eventually(lambda: re.search(r"accept-loss (--\S+ \S+)", self.tidelock("accept-loss").stderr))
-        self.must("accept-loss", *code[1].strip("`").split())
+        code = eventually(lambda: re.search(r"--confirm (\w+)", self.tidelock("accept-loss").stderr))
+        self.must("accept-loss", "--confirm", code[1])
         self.must("shorten-wait", "--longest-ttl", "20m")
         ran = self.tidelock("shorten-wait", "--longest-ttl", "30m")
         self.assertNotEqual(ran.returncode, 0)

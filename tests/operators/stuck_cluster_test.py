@@ -88,6 +88,7 @@ class StuckCluster(Configured):
             self.replicas[index].kill()
             self.replicas[index].wait()
             shutil.rmtree(self.folder / f"replica-{index}")
+            (self.folder / f"replica-{index}").mkdir()
         self.start("replica", range(3))
         code = eventually(lambda: re.search(r"--confirm (\w+)", self.tidelock("accept-loss").stderr))
         self.must("accept-loss", "--confirm", code[1])

@@ -500,6 +500,12 @@ bool ClusterStatus::all_ready() const {
     }
   }
   const ReplicaReport& leading = *replicas[*leader()];
+  for (const Member::Role role : {kSequencer, kProxy}) {
+    for (const std::uint8_t index : indexes(role)) {
+      const ProcessReport* frontend = process({role, index});
+      if (!frontend || frontend->build.cluster_version < leading.config.version) return false;
+    }
+  }
   return !leading.status.stalled_lately && leading.grants_in == 0s;
 }
 

@@ -99,6 +99,8 @@ struct SecondExtension {
   bool is_new = false;             // It has yet to hear of any session.
   // kYouth, less all the time that it has been in service. Zero once no recovery goes on.
   Duration young_for{};
+  // It knows the requests of this cluster version, and spoils any later one. Zero up to 0.5.0.
+  std::uint8_t latest_version = 0;
 };
 
 inline SecondExtension second_extension_of(const FrontendHeartbeat& heartbeat) {

@@ -60,6 +60,8 @@ void FrontendDirectory::record(FrontendId frontend, const FrontendHeartbeat& hea
     if (heartbeat.echo != entry.heartbeat.echo) entry.echoed_at = now;
   }
   entry.heartbeat = heartbeat;
+  entry.latest_version =
+      std::max<ClusterVersion>(second_extension_of(heartbeat).latest_version, kVersion4);
   entry.heard_at = now;
   entry.complains_since = complains ? std::min(entry.complains_since, now) : kNever;
   entry.silent = false;
@@ -223,7 +225,7 @@ std::vector<Endpoint> FrontendDirectory::choose_frontends() const {
       if (node.role != role || node != only.value_or(node)) continue;
       const bool far =
           role == Role::kProxy ? entry.stays_slower_than(tolerable) : entry.round_trip > tolerable;
-      if (!entry.usable() || far) continue;
+      if (!entry.usable() || far || entry.latest_version < version_) continue;
       if (role == Role::kProxy && entry.echo_gap > tolerable_gap) continue;
       // The threads of one sequencer have one endpoint.
       if (endpoints.empty() || endpoints.back() != entry.heartbeat.endpoint) {

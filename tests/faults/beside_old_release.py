@@ -11,7 +11,8 @@ from lab import BINARY, FOLDER, expect, finish, heal, last_line, need, shell, ti
 from released import latest_version_of, program_of
 from separate_files import Machine, Site, switch
 
-OLD = program_of(os.environ["RELEASE"])
+RELEASE = os.environ["RELEASE"]
+OLD = program_of(RELEASE)
 OLD_VERSION, NEW_VERSION = latest_version_of(OLD), latest_version_of(BINARY)
 FINALIZE_RAISES = NEW_VERSION > OLD_VERSION
 ALL_ARE_NEW = "ready" if FINALIZE_RAISES else "finalized"
@@ -29,6 +30,14 @@ def upgrade_status(site: Site) -> dict[str, Any]:
 def expect_stage(site: Site, version: int, stage: str) -> None:
     reached = within(15, lambda: (it := upgrade_status(site))["cluster_version"] == version and it["stage"] == stage)
     expect(reached, f"it is not {stage} at version {version}: {upgrade_status(site)}")
+
+
+def expect_finding(site: Site, server: str) -> None:
+    """The cluster serves, and `wait-healthy` fails only for the old server."""
+    def fails() -> bool:
+        run = site.desk.cli("wait-healthy", "--timeout", "2s")
+        return run.returncode != 0 and f"{server} runs release {RELEASE}, which lacks cluster version {NEW_VERSION}" in run.stderr
+    expect(within(30, lambda: json.loads(site.desk.cli("status", "--json").stdout)["serving"] and fails()), f"nothing names {server}")
 
 
 def expect_way_back(site: Site) -> None:
@@ -105,14 +114,43 @@ def finalized() -> None:
     site.desk.must("upgrade", "finalize")
 
     switch(site.sequencers + site.proxies, OLD)
-    site.desk.must("wait-healthy")
     expect_stage(site, NEW_VERSION, "rolling")
+    expect_finding(site, "sequencer 0")
     token = json.loads(old_desk.must("acquire", "printer", "--ttl", "10m", "--json"))["token"]
     old_desk.must("set-limit", "max_waiters", 77)
-    site.restart(site.sequencers + site.proxies)
+    switch(site.sequencers + site.proxies, BINARY)
+    site.desk.must("wait-healthy")
     expect_stage(site, NEW_VERSION, "finalized")
     code = site.desk.persist("validate", "printer", token).returncode
     verdict(code == 0, f"old frontends served, and validate exited {code}")
+
+
+def old_proxy() -> None:
+    """The only proxy goes back after finalize, within the same session. It would spoil the requests that it does not know."""
+    def calls_at_proxy() -> int:
+        return within(30, lambda: [each["counters"]["calls"] for each in json.loads(site.desk.cli("status", "--json").stdout)["proxies"]
+                                   if "counters" in each])[0]
+
+    def spares_the_proxy() -> bool:
+        before = calls_at_proxy()
+        for _ in range(200):
+            client.get("printer")
+        return calls_at_proxy() - before < 20  # The operator's probes are calls too.
+    site = Site(proxies=1, program=OLD)
+    site.restart(site.servers())
+    site.desk.must("upgrade", "finalize")
+    site.desk.must("add-space", "jobs")
+    site.desk.must("set-principal", "default", "--admin", "jobs")
+    with tidelock.Client(site.desk.config) as client:
+        need(within(30, lambda: not spares_the_proxy()), "the client never used the proxy")
+        switch(site.proxies, OLD)
+        expect_finding(site, "proxy 0")
+        expect(within(30, spares_the_proxy), "the old proxy kept its client")
+    with tidelock.Client(site.desk.config) as client:
+        for step in range(40):
+            client.space("jobs").put("job", str(step))
+        site.restart(site.proxies)
+        verdict(within(30, lambda: not spares_the_proxy()), "the old proxy had no clients, and got them back once it was new")
 
 
 def old_replica() -> None:
@@ -279,7 +317,7 @@ def backups() -> None:
 
 
 {"going-back": going_back, "ended-keys": ended_keys, "old-commands": lambda: commands(BINARY, OLD),
- "new-commands": lambda: commands(OLD, BINARY), "finalized": finalized, "old-replica": old_replica,
+ "new-commands": lambda: commands(OLD, BINARY), "finalized": finalized, "old-replica": old_replica, "old-proxy": old_proxy,
  "old-spare-steps-in": old_spare_steps_in, "old-spare": old_spare, "unlisted-proxy": unlisted_proxy,
  "back-during-finalize": back_during_finalize, "after-a-removal": after_a_removal, "idle-client": idle_client,
  "first-start": first_start, "loss": loss, "suspended-key": suspended_key, "backups": backups}[sys.argv[1]]()

@@ -84,13 +84,14 @@ class Diagnosis {
   void check_releases() {
     const std::optional<UpgradeStatus> upgrade = upgrade_status(status_, config_);
     if (!upgrade) return;
+    const nopaxos::ClusterVersion needed =
+        std::max(upgrade->version, nopaxos::kOldestServedVersion);
     for (const Member member : members_of(config_)) {
       const ProcessReport* process = status_.process(member);
-      if (!process || !is_shut_out(member, process->build, upgrade->version)) continue;
+      if (!process || process->build.cluster_version >= needed) continue;
       const bool is_lifted = upgrade->version >= nopaxos::kOldestServedVersion;
       add(fmt::format("{} runs release {}, which lacks cluster version {}", member.name(),
-                      process->build.release,
-                      std::max(upgrade->version, nopaxos::kOldestServedVersion)),
+                      process->build.release, needed),
           is_lifted ? "restart it on the release of the other servers"
                     : std::string(kOldClusterRemedy));
     }

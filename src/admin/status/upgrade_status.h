@@ -24,7 +24,7 @@ struct UpgradeStatus {
 };
 
 // Whether a server of that build can take no part in a cluster of that version. A sequencer or a
-// proxy executes no request, so one of the last release goes on serving.
+// proxy executes no request, so one of an earlier release goes on serving the calls that it knows.
 [[nodiscard]] bool is_shut_out(Member member, const BuildInfo& build,
                                nopaxos::ClusterVersion version);
 

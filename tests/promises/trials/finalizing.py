@@ -1,4 +1,4 @@
-"""The step from cluster version 3 to 4 is cut short, missed or lost, while servers go back and forth between the releases."""
+"""The step from cluster version 3 to the latest is cut short, missed or lost, while servers go back and forth between the releases."""
 import json
 import time
 
@@ -10,6 +10,9 @@ from trials.backlogs import LARGE, start_acquiring
 from trials.histories import move_keys_away, replace_clients
 from trials.mixtures import strike_at_random
 from trials.readers import start_with_readers
+
+LATEST = latest_version_of(NEW)
+NEW_FORMAT = 10 + LATEST
 
 
 def succeeds(trial, *words):
@@ -50,8 +53,8 @@ def finalize_without(trial, deaf, cut_off):
     for index in (deaf, cut_off):
         lab.cut(replica_ports(index), replica_ports(*range(5)))
     lab.cut(replica_ports(cut_off), sequencer_ports(0, 1))
-    latest, finalize = latest_version_of(NEW), servers.spawn("upgrade", "finalize")
-    has_begun = lab.within(30, lambda: json.loads(servers.cli("upgrade", "status", "--json").stdout or "{}").get("cluster_version") == latest)
+    finalize = servers.spawn("upgrade", "finalize")
+    has_begun = lab.within(30, lambda: json.loads(servers.cli("upgrade", "status", "--json").stdout or "{}").get("cluster_version") == LATEST)
     lab.need(has_begun, "finalize did not begin")
     time.sleep(2)
     finalize.kill()
@@ -97,7 +100,7 @@ def has_new_format(disk):
     def format_of(file):
         with file.open("rb") as journal:
             return journal.read(17)[16:]
-    return any(format_of(file) == bytes([14]) for file in disk.glob("journal-*"))
+    return any(format_of(file) == bytes([NEW_FORMAT]) for file in disk.glob("journal-*"))
 
 
 def finalize_missed(trial):

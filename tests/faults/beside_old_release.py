@@ -33,11 +33,14 @@ def expect_stage(site: Site, version: int, stage: str) -> None:
 
 
 def expect_finding(site: Site, server: str) -> None:
-    """The cluster serves, and `wait-healthy` fails only for the old server."""
-    def fails() -> bool:
-        run = site.desk.cli("wait-healthy", "--timeout", "2s")
-        return run.returncode != 0 and f"{server} runs release {RELEASE}, which lacks cluster version {NEW_VERSION}" in run.stderr
-    expect(within(30, lambda: json.loads(site.desk.cli("status", "--json").stdout)["serving"] and fails()), f"nothing names {server}")
+    """The cluster serves, but `status` names the old server, and `wait-healthy` waits for it."""
+    finding = f"{server} runs release {RELEASE}, which lacks cluster version {NEW_VERSION}"
+    expect(within(30, lambda: finding in (shown := site.desk.cli("status", "--json").stdout) and json.loads(shown)["serving"]),
+           f"`status` does not name {server}")
+    desk = Machine().copy_from(site.desk)
+    waiting = desk.spawn("wait-healthy")
+    expect(desk.says(finding) and waiting.poll() is None, f"`wait-healthy` does not wait for {server}: {last_line(desk.log.read_text())}")
+    waiting.kill()
 
 
 def expect_way_back(site: Site) -> None:
@@ -150,7 +153,8 @@ def old_proxy() -> None:
         for step in range(40):
             client.space("jobs").put("job", str(step))
         site.restart(site.proxies)
-        verdict(within(30, lambda: not spares_the_proxy()), "the old proxy had no clients, and got them back once it was new")
+        returned = within(30, lambda: not spares_the_proxy())
+    verdict(bool(returned), f"the old proxy had no clients, and once it was new they {'returned' if returned else 'stayed away'}")
 
 
 def old_replica() -> None:

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 
 import lab
 from catalog import OLD_CLIENTS
@@ -18,6 +19,7 @@ from servers import AUDIT
 RECORDER = lab.ROOT / "tests/audit/recorder"
 GO_RUNNER, GO_HOLDER = (lab.BINARY.with_name(f"audit-go-{name}") for name in ("runner", "holder"))
 PYTHON = [sys.executable, "-B"]
+FRONTS = (2379, 2380)  # The ports of the etcd fronts that swapper.py calls.
 WORKERS = ("run", "go-work", "python-work")
 NUMBERS = itertools.count()
 
@@ -123,6 +125,14 @@ class Clients:
         for thread in self.threads:
             thread.join(60)
             self.trial.expect("clientsExit", not thread.is_alive(), "a command or a worker never ended")
+
+
+def expect_every_call(trial, authors):
+    """A recorder that did nothing would pass every check."""
+    for author, needed in authors.items():
+        counts = Counter(json.loads(line)["op"] for line in (trial.history / f"{author}.jsonl").open())
+        print(f"{author}:", ", ".join(f"{counts[op]} {op}" for op in needed.split()), flush=True)
+        trial.expect("everyOperationRan", all(counts[op] for op in needed.split()), f"{author} has only {counts}")
 
 
 def list_all(client, prefix):

@@ -1,16 +1,14 @@
 """Every interface makes the calls of cluster version 4 too, beside the bench's load, which puts the lanes on their threads."""
 import contextlib
-import json
 import random
 import signal
 import subprocess
 import threading
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import lab
-from clients import GO_RUNNER, NUMBERS, PYTHON, RECORDER
+from clients import FRONTS, GO_RUNNER, NUMBERS, PYTHON, RECORDER, expect_every_call
 from fleet import Fleet
 from gateways import PORTS
 from load import Load
@@ -19,7 +17,6 @@ from trials.callers import open_gateways
 from trials.disks import slow_all_disks
 from trials.mixtures import strike_at_random
 
-FRONTS = (2379, 2380)
 SWAPPERS = ("python", "http", "etcd-json", "etcd-grpc")
 
 
@@ -55,14 +52,6 @@ class Fronts:
     def leave_alone(self):
         self.calm.set()
         self.harasser.join()
-
-
-def expect_every_call(trial, authors):
-    """A recorder that did nothing would pass every check."""
-    for author, needed in authors.items():
-        counts = Counter(json.loads(line)["op"] for line in (trial.history / f"{author}.jsonl").open())
-        print(f"{author}:", ", ".join(f"{counts[op]} {op}" for op in needed.split()), flush=True)
-        trial.expect("everyOperationRan", all(counts[op] for op in needed.split()), f"{author} has only {counts}")
 
 
 @contextlib.contextmanager

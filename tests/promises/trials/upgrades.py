@@ -9,13 +9,12 @@ import time
 
 import lab
 from catalog import OLD_CLIENTS, RELEASE_OF_LAYOUT
-from clients import GO_RUNNER, PYTHON
+from clients import FRONTS, GO_RUNNER, PYTHON, expect_every_call
 from fleet import Fleet
 from gateways import Gateways
 from released import latest_version_of, source_of
 from releases import NEW, label
 from servers import AUDIT
-from trials.loaded import FRONTS, expect_every_call
 
 
 def met_an_election(command: str, run: subprocess.CompletedProcess[str]) -> bool:

@@ -8,9 +8,11 @@
 
 **Fix.** A peer is up if it has answered the sequencer, or this replica's echo, in the last eight timeouts, counted from now. That time stands still while the process is paused.
 
+A second independent test (review-a2) showed that this missed a zone that is deaf: its sequencer, long replaced, went on saying that it reached that zone's replicas. Only the present session's sequencer counts now.
+
 **Rejected.** The echoes alone would be simpler. But they come only twice in that span, so at 1% loss about one stop in 700 would miss a live peer, and would not park.
 Any message from the peer would not do either: a replaced machine sends echoes too, but it gets none to answer.
 
 **Cost.** If the sequencers are stopped first and then the replicas one at a time, the third from last now parks, as it does while the sequencers run.
 
-**Test.** `CleanStopWithoutSequencers.ParksTheDiskOfABareMajority`.
+**Tests.** `CleanStopWithoutSequencers.*` and `CleanStopBesideADeafZone.*`.

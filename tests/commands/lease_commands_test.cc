@@ -8,6 +8,7 @@
 #include "admin/local/local_cluster.h"
 #include "support/shell.h"
 #include "support/temp_folder.h"
+#include "trail/lines.h"
 
 namespace tidelock {
 namespace {
@@ -171,6 +172,8 @@ TEST_F(LeaseCommands, WhySaysWhoHeldANameAndHowEachLeaseEnded) {
   json line = why.next_line();
   EXPECT_TRUE(line["token"] == dead && line["ended"] == "expired" && !line.contains("preempted"));
   EXPECT_TRUE(line["principal"] == "default" && line.at("unrenewed_ms") >= 1000) << line;
+  const auto time_of = [&](const char* key) { return trail::parse_time(line.at(key), {}).value(); };
+  EXPECT_LE(Millis(line.at("unrenewed_ms")), time_of("until") - time_of("from") + 100ms) << line;
   line = why.next_line();
   EXPECT_TRUE(line["token"] == victim && line["preempted"] == true && line["revoked_by"] == "boss")
       << line;

@@ -181,6 +181,16 @@ class StoredCluster(Configured):
         self.assert_serves_at_version(5)
 
 
+def with_one_line_for_a_holder(answer: list[dict]) -> list[dict]:
+    """Up to 0.5.0, `audit --name` ended a holder at each new value. These clusters' only updates set one."""
+    head, *lines = answer
+    for index in reversed(range(len(lines))):
+        if lines[index].get("ended") == "updated":
+            lines[index:index + 2] = [lines[index + 1] | {"from": lines[index]["from"]}]
+            head = head | {"holder_count": len(lines)}
+    return [head, *lines]
+
+
 class StoredClusterOfVersion2(StoredCluster):
     """It also has logged limits and members, role keys, a trail, and the file that its commands saved."""
 
@@ -240,7 +250,8 @@ class StoredClusterOfVersion2(StoredCluster):
     def test_it_keeps_what_version_2_adds(self) -> None:
         self.move_in()
         self.start()
-        self.assert_includes([self.ask(*question) for question in self.questions], self.facts["answers"])
+        self.assert_includes([self.ask(*question) for question in self.questions],
+                             list(map(with_one_line_for_a_holder, self.facts["answers"])))
         eventually(lambda: "12345" in self.tidelock("limits").stdout)
         handed_off = self.facts["handed_off"]
         self.assertEqual(self.ask("adopt", handed_off["handle"])[0]["token"], handed_off["token"])

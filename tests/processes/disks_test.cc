@@ -232,6 +232,8 @@ TEST_F(Disks, ALogThatHasLeftMemoryServesALaggardAndARestart) {
 
 TEST_F(Disks, DamageToALogThatHasLeftMemoryStopsNoReplicaAndTheLaggardGetsASnapshot) {
   config.layout.resident_log_bytes = 0;
+  // A deposed leader would read its log back before the damage, and could then give that entry.
+  config.protocol.failure_timeout = NoFailover::kFailureTimeout;
   start();
   cluster->kill(replica_member(4));
   hold_printer();

@@ -70,6 +70,22 @@ TEST(CleanStopWithoutSequencers, ParksTheDiskOfABareMajority) {
   EXPECT_TRUE(still_held(cluster, ada));
 }
 
+TEST(CleanStopBesideADeafZone, TakesNoWordFromItsReplacedSequencer) {
+  Cluster cluster;
+  const CallPtr ada = cluster.await(cluster.add_client().acquire("printer", {.ttl = 1h}));
+  ReplicaHost& rebooted = cluster.follower(0);
+  const auto& [d, e] = std::tie(cluster.follower(1), cluster.follower(2));
+  const SequencerHost& replaced = cluster.sequencer();
+  // Its two replicas never learn of the next session, and go on acknowledging it.
+  cluster.trap(to(d, e, replaced) && !from(d, e, replaced));
+  cluster.trap(from(d, e) && !to(d, e, replaced));
+  cluster.run_for(3s);
+  stop_and_await(cluster, rebooted);
+  rebooted.cut_power();
+  rebooted.start();
+  EXPECT_TRUE(still_held(cluster, ada));
+}
+
 TEST_F(CleanStop, APowerCutStillWaitsForTheZone) {
   c.cut_power();
   c.start();

@@ -4,9 +4,11 @@
 
 namespace tidelock::nopaxos {
 
-void Replica::note_reached(const ReplicaSet& places) {
+// A sequencer that has been replaced may reach only replicas that are cut off with it.
+void Replica::note_reached(const Heartbeat& heartbeat) {
+  if (heartbeat.session < log_store_.log().session().number) return;
   for (ReplicaIndex place = 0; place < kMaxReplicas; ++place) {
-    if (places[place]) reached_at_[place] = context_.now();
+    if (heartbeat.reaches[place]) reached_at_[place] = context_.now();
   }
 }
 

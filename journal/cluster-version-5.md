@@ -12,6 +12,8 @@ Version 5 may change until 0.6.0 is released. This file keeps its list, and says
 | A gang counts by its size until it ends; a spanning acquire counts the other lanes last; a preemptor takes its own wait's room | Some requests that were `full` are granted, and `principals` shows other counts. New members pay for removing old ones, and a table may have twice `max_leases` rows. See [the bug](bugs/what-had-ended-still-counted.md). |
 | The release or expiry of a revoked lease says that it was revoked | `Circumstances` and a flag follow its `ChangeRecord`, and snapshots save it as `kRevokedEnd`. See [the bug](bugs/why-misled.md). |
 | A writer that comes to renew anchors is admitted as a guest | Version 4 refuses that registration as `full`. See [the bug](bugs/a-full-table-ended-etcds-leases.md). |
+| A keyed `Release` replaces a recorded pause | Version 4 replays the pause, so a cancelled wait is granted later. See [the bug](bugs/a-cancelled-wait-was-granted-after-a-pause.md). |
+| A space with no room for a part drops its youngest upload, and a `Finish` that lacks parts frees the rest though the space is over its rate | Other commits get `Committed` or `CommitDeferred`. See [the bug](bugs/large-commits-blocked-each-other.md). |
 | No client is routed to a frontend that lacks the version | Only then does such a frontend meet requests that it cannot decode. It stores nothing. See [the bug](bugs/an-old-proxy-passed-as-healthy.md). |
 
 The fix of the entry that crashes 0.5.0 is not on the list. That entry has no result to keep, so its fix applies at every version.

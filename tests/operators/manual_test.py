@@ -28,8 +28,10 @@ def without_tokens_and_times(output):
     return re.sub(r"(token[= ]|handle=|_ms=)[0-9][0-9a-f-]*", r"\1", output)
 
 class Tutorial(Running):
+    page = "tutorial.md"
+
     def test_each_command_prints_what_the_tutorial_shows(self):
-        shown = steps("".join(blocks("tutorial.md", "console")))
+        shown = steps("".join(blocks(self.page, "console")))
         self.assertIn(('write 5 "$ada"', "refused\n"), shown)
         (self.folder / "build").symlink_to(Path(PROGRAM).parent)
         # The separator keeps $?, which the tutorial prints.

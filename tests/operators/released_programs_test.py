@@ -4,6 +4,7 @@ import re
 import subprocess
 from pathlib import Path
 
+import manual_test
 import scheduling_test
 from running import PROGRAM, ROOT, Running
 
@@ -47,7 +48,7 @@ class Scripts(Released):
                 self.shell(f"set +e; {command}; test $? = {int('refused' in line)}")
 
     def test_the_manuals_session_prints_its_fields_in_their_order(self):
-        for release in RELEASES:
+        for release in ("0.2.0", "0.3.0", "0.4.0"):  # Later releases have a tutorial instead.
             session = blocks(unpack(release, self.folder) / "docs/use.md", "console")[0]
             steps, handle = re.findall(r"(?m)^\$ tidelock (.*)\n([^$]*)", session), ""
             self.assertEqual(len(steps), 3)
@@ -56,6 +57,12 @@ class Scripts(Released):
                 fields = [re.sub(r"=\d{4,}.*", r"=\\S+", re.escape(word)) for word in shown.split()]
                 self.assertRegex(output, r"^" + r"\s+(?:\S+\s+)*?".join(fields))  # A line may gain fields.
                 handle = handle or re.search(r"handle=(\S+)", output)[1]
+
+
+class TutorialOf05(manual_test.Tutorial):
+    def setUp(self):
+        super().setUp()
+        self.page = unpack("0.5.0", self.folder) / "docs/tutorial.md"
 
 
 class Programs(Released):

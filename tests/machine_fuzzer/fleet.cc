@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "leases/admission/traits.h"
 #include "leases/operations/relay.h"
 
 namespace tidelock::leases::fuzzer {
@@ -175,8 +176,9 @@ void Fleet::register_again(Ask ask) {
   if (ask.runner > 0 && dice_.coin())
     runners_[ask.runner].caller.credential = credentials_[dice_.below(credentials_.size())];
   const StakePtr shown = dice_.coin() ? pick_lease_or_waiter() : nullptr;
-  ask.request =
-      RegisterFrom{{dice_.bits()}, shown ? std::optional(shown->handle) : std::nullopt, host()};
+  std::optional handle = shown ? std::optional(shown->handle) : std::nullopt;
+  if (mix_.records_in_10 > 0 && dice_.one_in(4)) handle = anchors_handle(space());
+  ask.request = RegisterFrom{{dice_.bits()}, handle, host()};
   batch_.push_back(std::move(ask));
 }
 

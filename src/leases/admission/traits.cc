@@ -1,5 +1,7 @@
 #include "leases/admission/traits.h"
 
+#include <xxhash.h>
+
 #include <variant>
 
 namespace tidelock::leases {
@@ -15,7 +17,8 @@ struct TraitsOf {
   Traits operator()(const Renew& renew) const { return {kKeeps, renew.lease}; }
   Traits operator()(const Confirm& confirm) const { return {kKeeps, confirm.waiter}; }
   Traits operator()(const RecordWrite& write) const {
-    return {std::holds_alternative<RecordWrite::RenewAnchors>(write.step) ? kKeeps : kNewWork};
+    if (!std::holds_alternative<RecordWrite::RenewAnchors>(write.step)) return {};
+    return {kKeeps, anchors_handle(write.space)};
   }
 
   Traits operator()(const Redeem& redeem) const { return {kTakesOver, redeem.ticket}; }
@@ -43,6 +46,10 @@ struct TraitsOf {
 };
 
 }  // namespace
+
+Handle anchors_handle(ByteView space) {
+  return {kAnchorsToken, {XXH3_64bits(space.data(), space.size())}};
+}
 
 Traits traits_of(const Operation& operation) { return std::visit(TraitsOf{}, operation); }
 

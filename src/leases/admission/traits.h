@@ -23,6 +23,11 @@ struct Traits {
   std::optional<Handle> handle;  // The one that the operation presents.
 };
 
+// An anchor has no handle, since any writer of its space may renew it. So its renewal presents this
+// one, which no claim has. From cluster version 5 on, it is live while that space has an anchor.
+[[nodiscard]] Handle anchors_handle(ByteView space);
+inline constexpr Token kAnchorsToken{~std::uint64_t{0}};
+
 // A Relay or a Conditional has the traits of the operation that it wraps.
 [[nodiscard]] Traits traits_of(const Operation& operation);
 [[nodiscard]] Traits traits_of(const LeaseOperation& operation);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "leases/machine/each_space.h"
 #include "leases/machine/state.h"
 #include "leases/operations/relay.h"
 #include "leases/tails/tail.h"
@@ -13,18 +14,13 @@ namespace tidelock::leases {
 namespace {
 
 void each_anchor(const RecordStore& records, absl::FunctionRef<void(ByteView, Millis)> visit) {
-  const auto visit_space = [&](const Bytes& space) {
+  each_space(records, [&](const Bytes& space) {
     for (Anchors page{.more = true}; page.more;) {
       const AnchorId from = page.anchors.empty() ? AnchorId{} : page.anchors.back().id.next();
       page = std::get<Anchors>(records.read({space, RecordRead::ListAnchors{from, false}}));
       for (const AnchorInfo& anchor : page.anchors) visit(space, anchor.ttl);
     }
-  };
-  for (Spaces page{.more = true}; page.more;) {
-    const Bytes after = page.spaces.empty() ? Bytes() : page.spaces.back().name;
-    page = std::get<Spaces>(records.read({{}, RecordRead::Describe{after}}));
-    for (const SpaceInfo& space : page.spaces) visit_space(space.name);
-  }
+  });
 }
 
 Millis counted_like_a_lease(Millis anchor, const State& state, nopaxos::ClusterVersion version) {

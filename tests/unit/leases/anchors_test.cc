@@ -183,6 +183,29 @@ TEST_F(AnchorStory, AFullOrBusySpaceStillRenews) {
   EXPECT_EQ(traits_of(renewal).purpose, Traits::Purpose::kKeeps);
 }
 
+TEST_F(AnchorStory, AWriterThatComesToRenewOneIsAGuestAtTheLimitOfClients) {
+  const auto key_of = [&](const char* name, Right right) {
+    const Administer::Add add{{{{right, "s"}}}, fresh_serial(1, 1)};
+    return as<Principal>(ada.write(Administer{name, add})).credential;
+  };
+  const auto writer = key_of("front", Right::kAdmin);
+  const auto reader = key_of("reader", Right::kRead);
+  service.machine.configure(first_config({.max_clients = 1}));
+  const auto hello = [&](nopaxos::Credential key, const Bytes& space) {
+    const Operation renewal = RecordWrite{space, RecordWrite::RenewAnchors{{{7}, {1}}}};
+    return service.send(RegisterHolder{{1}, traits_of(renewal).handle.value()}, {{99}, key});
+  };
+  EXPECT_EQ(reason(hello(writer, "s")), Reason::kFull) << "it has no anchor";
+  grant(1);
+  EXPECT_EQ(reason(hello(writer, "s2")), Reason::kFull);
+  EXPECT_EQ(reason(hello(reader, "s")), Reason::kFull);
+  const Write renewal{as<Registered>(hello(writer, "s")).client,
+                      {1},
+                      {},
+                      RecordWrite{"s", RecordWrite::RenewAnchors{{{1}}}}};
+  EXPECT_THAT(as<AnchorsRenewed>(service.send(renewal, {{99}, writer})).ttls, ElementsAre(1s));
+}
+
 TEST_F(AnchorStory, ALossEndsThemWithTheirRecordsAndGrantsNoneDuringItsWait) {
   grant(1, 40s);
   attach("lock", 1);

@@ -10,9 +10,10 @@ import threading
 import time
 from collections.abc import Callable
 
-from lab import BINARY, heal, last_line, need, shell, tidelock, verdict, within
+from lab import BINARY, expect, heal, last_line, need, tidelock, verdict, within
 from released import program_of
 from separate_files import Machine, Site
+from struck_site import accept_loss, confirm, cut_power, drop, offer
 
 HELD = "held by accept-loss"
 
@@ -23,25 +24,6 @@ def fresh_name() -> str:
 
 def times_logged(machine: Machine, text: str) -> int:
     return subprocess.run(["grep", "-roah", text, machine.data], capture_output=True).stdout.count(b"\n")
-
-
-def drop(senders: list[Machine], receivers: list[Machine]) -> None:
-    sources, targets = (", ".join(machine.host for machine in side) for side in (senders, receivers))
-    shell(f"nft 'add rule inet lab input ip saddr {{ {sources} }} ip daddr {{ {targets} }} drop'")
-
-
-def cut_power(site: Site, keeping: list[Machine], sparing: Machine | None = None) -> None:
-    """Only the disks of `keeping` are left, and only the process of `sparing`."""
-    struck = [machine for machine in site.servers() if machine is not sparing]
-    for machine in struck:
-        machine.process.kill()
-    for machine in struck:
-        machine.lose_power()
-        if machine not in keeping:
-            machine.lose_disk()
-    heal()
-    for machine in struck:
-        machine.start()
 
 
 def cordon_unheard(site: Site, machine: Machine, first: Callable[[str], object] = lambda name: None,
@@ -59,24 +41,6 @@ def cordon_unheard(site: Site, machine: Machine, first: Callable[[str], object] 
         heal()  # A failover has kept the writes from that disk.
         return ""
     return str(need(within(40, attempt), "that disk lacks the cordon"))
-
-
-def offer(desk: Machine) -> str:
-    return str(need(within(40, lambda: "--confirm" in (said := desk.cli("accept-loss").stderr) and said), "no offer"))
-
-
-def confirm(desk: Machine) -> subprocess.CompletedProcess[str]:
-    return desk.cli("accept-loss", "--confirm", re.findall(r"--confirm (\w+)", offer(desk))[0])
-
-
-def accept_loss(desk: Machine) -> str:
-    """Gives what the command lists, once the key of `desk` works again."""
-    def attempt() -> subprocess.CompletedProcess[str] | None:
-        run = confirm(desk)
-        return run if run.returncode in (0, 4) else None
-    listed = need(within(40, attempt), "the loss was not accepted").stderr
-    desk.must("confirm-principal", "default")
-    return listed
 
 
 def follower() -> None:
@@ -148,7 +112,7 @@ def elsewhere(tries: int = 6) -> None:
 
 
 def deposed_leader(lifts: bool, is_saved: bool = False) -> None:
-    """The one replica that is left still runs. As a leader it executed a write that was then reported as not executed.
+    """The one replica that is left still runs. As a leader it executed a write that the others then barred.
 
     With `is_saved` it hears just the same. But the write waits in the others' sockets, so it is confirmed in their view.
     """
@@ -190,8 +154,13 @@ def deposed_leader(lifts: bool, is_saved: bool = False) -> None:
     for machine in others:
         machine.process.send_signal(signal.SIGCONT)
     caller.join()
-    is_as_planned = not isinstance(outcomes[0], tidelock.Error) if is_saved else isinstance(outcomes[0], tidelock.errors.NotExecutedError)
-    need(is_as_planned, f"the call ended as {outcomes[0]!r}")
+    if is_saved:
+        need(not isinstance(outcomes[0], tidelock.Error), f"the call ended as {outcomes[0]!r}")
+    elif lifts:
+        need(isinstance(outcomes[0], tidelock.errors.NotExecutedError), f"the call ended as {outcomes[0]!r}")
+    else:  # The cordon will take effect below, though a read shows that it was barred.
+        need(isinstance(outcomes[0], tidelock.Error) and '"cordon' not in desk.must("get", name, "--json"), "the cordon was not barred")
+        expect(isinstance(outcomes[0], tidelock.errors.UnknownError), f"a cordon that was sent ended as {outcomes[0]!r}")
 
     cut_power(site, [leader], sparing=leader)
     listed = accept_loss(desk)
@@ -284,6 +253,6 @@ def earlier_release() -> None:
 
 
 {"follower": follower, "elsewhere": elsewhere, "removed-proxy": removed_proxy, "second-attempt": second_attempt,
- "refused-uncordon": lambda: deposed_leader(True), "refused-cordon": lambda: deposed_leader(False),
+ "refused-uncordon": lambda: deposed_leader(True), "unknown-cordon": lambda: deposed_leader(False),
  "resolved-cordon": lambda: deposed_leader(False, is_saved=True),
  "lowered-limit": lowered_limit, "long-and-on-disk": long_and_on_disk, "earlier-release": earlier_release}[sys.argv[1]]()

@@ -30,7 +30,8 @@ class Operations(WithGateway):
             """It fails under a wrong condition, and runs once under the right one and its key."""
             arguments |= {"if_held_name": "leader"}
             refused = call(operation, if_held_token="1", **arguments)
-            self.assertEqual(refused.verdict, (412, "condition_failed", "not_executed"))
+            outcome = "unknown" if operation == "cordon" else "not_executed"
+            self.assertEqual(refused.verdict, (412, "condition_failed", outcome))
             answer = must(operation, key := new_key(), if_held_token=term, **arguments)
             again = must(operation, key, if_held_token=term, **arguments)
             self.assertEqual((again.replayed, again.get("handle")), (True, answer.get("handle")))

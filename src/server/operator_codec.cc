@@ -34,6 +34,15 @@ void leave_out_statistics(Report& report) {
   std::visit(clear, report);
 }
 
+// The last resort, once every counter has grown for years.
+void leave_out_histograms(Report& report) {
+  const auto clear = [](auto& body) {
+    if constexpr (requires { body.frontend; }) body.frontend.stats.latencies = {};
+    if constexpr (requires { body.syncs; }) body.syncs.reset();
+  };
+  std::visit(clear, report);
+}
+
 }  // namespace
 
 // The order itself lies in the datagram's padding. Before it comes an Inquire in the encoding of
@@ -51,8 +60,9 @@ std::optional<Numbered<Order>> decode_order(const seal::FromPeer& order) {
 
 Bytes encode_report(Numbered<Report> report) {
   Bytes protobuf = wire::protobuf::encode(report);
-  if (kProtobufReport.size() + protobuf.size() > wire::kMaxMessage) {
-    leave_out_statistics(report.body);
+  for (const auto leave_out : {leave_out_statistics, leave_out_histograms}) {
+    if (kProtobufReport.size() + protobuf.size() <= wire::kMaxMessage) break;
+    leave_out(report.body);
     protobuf = wire::protobuf::encode(report);
   }
   return Bytes(kProtobufReport) + protobuf;

@@ -6,7 +6,7 @@ import sys
 
 from lab import FOLDER, expect, heal, need, tidelock, verdict, within
 from separate_files import Machine, Site
-from struck_site import accept_loss, confirm, cut_power, drop, offer
+from struck_site import accept_loss, cut_power, drop, offer
 
 os.chdir(FOLDER)  # The command writes its file to the working folder.
 
@@ -100,8 +100,8 @@ def overtaken() -> None:
     verdict(keys == ["pending", "since"], str(keys))
 
 
-def slow_copy() -> None:
-    """The first snapshot takes longer to copy than an order lasts."""
+def slow_copy(is_killed: bool) -> None:
+    """The first snapshot takes longer to copy than an order lasts. If the command is killed, nobody renews that."""
     site = site_with_a_space()
     desk, count = site.desk, 240
     desk.must("set-principal", "default", "--admin", "jobs")
@@ -112,8 +112,12 @@ def slow_copy() -> None:
     for machine in site.replicas:
         machine.edit("[tuning]\n", "[tuning]\ncatch_up_bytes_per_second = 1048576\n")
     cut_power(site, site.replicas[:1])
-    run = need(within(40, lambda: (run := confirm(desk, seconds=200)).returncode != 1 and run), "it was refused")
-    expect(run.returncode == 0, run.stderr[-300:])
+    command = desk.spawn("accept-loss", "--confirm", re.findall(r"--confirm (\w+)", offer(desk))[0])
+    if is_killed:
+        need(within(60, lambda: replicas_in(desk)[0].get("history")), "no disk obeyed")
+        command.kill()
+    expect(command.wait() == 0 or is_killed, desk.log.read_text()[-300:])
+    expect(within(120, lambda: desk.cli("status").returncode == 0), "the cluster does not serve")
     verdict(f'"records":{count + 1},' in desk.must("spaces", "--json"), "the records after one run")
 
 
@@ -125,7 +129,7 @@ def listed() -> None:
     await_proof(desk)
     halt_at = max(each["end"] for each in replicas_in(desk)) + 1
     for words in (("add-space", "later", "--rate", 7), ("set-space", "jobs", "--rate", 9), ("remove-space", "old"),
-                  ("rival-time", "default", "3s"), ("delete-record", "jobs", "pending")):
+                  ("rival-time", "default", "--set", "3s"), ("delete-record", "jobs", "pending")):
         desk.must(*words)
     await_proof(desk)
     site.retune(f"halt_at_slot = {halt_at}")
@@ -194,5 +198,6 @@ def cut_off_backup() -> None:
     verdict('"may_be_stale":true' in run.stdout and "MAY LACK CONFIRMED WRITES" in run.stderr, run.stdout + run.stderr)
 
 
-{"best-disk": best_disk, "overtaken": overtaken, "slow-copy": slow_copy, "listed": listed, "other-history": other_history,
+{"best-disk": best_disk, "overtaken": overtaken, "listed": listed, "other-history": other_history,
+ "slow-copy": lambda: slow_copy(False), "slow-copy-alone": lambda: slow_copy(True),
  "cut-off-backup": cut_off_backup}[sys.argv[1]]()

@@ -29,8 +29,8 @@ def offer(desk: Machine, *flags: str) -> str:
     return str(need(within(40, lambda: "--confirm" in (said := desk.cli("accept-loss", *flags).stderr) and said), "no offer"))
 
 
-def confirm(desk: Machine, seconds: float = 30) -> subprocess.CompletedProcess[str]:
-    return desk.cli("accept-loss", "--confirm", re.findall(r"--confirm (\w+)", offer(desk))[0], seconds=seconds)
+def confirm(desk: Machine) -> subprocess.CompletedProcess[str]:
+    return desk.cli("accept-loss", "--confirm", re.findall(r"--confirm (\w+)", offer(desk))[0])
 
 
 def accept_loss(desk: Machine) -> str:

@@ -111,7 +111,7 @@ The old test of a deposed leader never got its call answered, so the write was a
 
 ## An independent reader's attempt to refute that
 
-**The argument stands, and its two runs are now tests.** `log_tails.py resolved-cordon` is `refused-cordon` without one firewall rule, so the stamp waits in the paused followers' sockets.
+**The argument stands, and its two runs are now tests.** `log_tails.py resolved-cordon` is `unknown-cordon` (then `refused-cordon`) without one firewall rule, so the stamp waits in the paused followers' sockets.
 The leader hears nothing from them in either run, and nothing from anybody once they wake. One caller is told "not executed", and the other that its cordon was saved.
 
 | what might tell them apart | why it does not |
@@ -121,7 +121,7 @@ The leader hears nothing from them in either run, and nothing from anybody once 
 | a later session or view, or the leader's memory | Both runs have the new view, and the leader hears of neither. |
 | the caller's certificate | It would, but the caller may have exited, and a missing certificate proves nothing. |
 
-Three changes of the protocol escape it, each by changing what callers are told. None was built.
+Three changes of the protocol escape it, each by changing what callers are told. The first was [built later](a-cordon-that-was-not-executed.md).
 
 | change | cost |
 |---|---|

@@ -740,7 +740,7 @@ TEST_F(Restoring, AHaltedReplicaGivesNoBackupIfAnotherHasMore) {
       60s);
   EXPECT_TRUE(eventually([&] {  // On a busy machine a replica may miss a survey.
     fs::remove(backup);
-    return tidelock("backup " + backup).output.find(" 2 principals") != std::string::npos;
+    return tidelock("backup --allow-stale " + backup).output.find(" 2 principals") != std::string::npos;
   }));
 }
 

@@ -84,7 +84,7 @@ std::string HeldList::text() const {
        "This replica was removed, but the cluster goes on from its disk. The command removes it "
        "again once the others serve; if that fails, run `tidelock remove-replica`");
   list("commits",
-       "The records may lack the changes in this file, though some were confirmed. Go through it "
+       "The records may lack the commits in this file, though some were confirmed. Go through it "
        "before you confirm any key; see docs/records.md");
   list("earlier",
        "What an unfinished run listed is still held. Go through its file too, if it wrote one");

@@ -1,0 +1,37 @@
+# A second `accept-loss` overwrote the best disk
+
+**Found by** an independent test (operators-1). K2 and the lead about `rival-time` are of the same kind.
+
+**How it showed.** Two disks were left, and one had been down for the last 502 writes. The first run reached only the good disk, and exited 4. The second exited 0 with 0 of 500 confirmed records.
+A deleted record was back, a space was gone, and no file mentioned either. A `backup` between the runs also took the stale disk.
+
+**Cause.** A first snapshot's slot is a date, so it says nothing of how much the disk holds. Both commands therefore ranked it below every other disk, each with its own code. The opposite order is wrong too: the old history may have served on.
+
+**The rule.** A first snapshot names the log that it was made from: that history's birth, and the slot. Until its own history has had a view, it ranks as that log. `admin/recovery/disk_rank.h` has the one ranking, and says whether the source is known to have all that another disk has.
+
+| the other disk | `accept-loss` |
+|---|---|
+| is of the same log, and not ahead | replaces it, and lists its tail |
+| is of a history that ended before the source's began | replaces it: that loss was accepted then |
+| cannot be compared, and has records | refuses, until the operator has moved one side's directories away |
+| cannot be compared, and has none | replaces it, and names it in the warning and in the list |
+
+The list and the file now also have each change of a space and of a rival time, and the list names the file of an unfinished run.
+
+**Where the two numbers are kept.** A disaster can come before `finalize`, so 0.5.0 must read the snapshot.
+
+| option | verdict |
+|---|---|
+| New fields in the snapshot's header | They would need cluster version 5, and leave version 4 with the bug. |
+| Decide by dates alone | A disk that was silent in the first run can be ahead without having served since. And a view that failed gives a later date to a disk that knows less. |
+| The session's `sequencer` field | Zero means that the session has no owner. |
+| **The prefix's last no-op, and its digest** | Chosen. Any slot below the origin is a valid last no-op, and the digest only has to be random. |
+| List the differences of a disk that cannot be compared | Its deletes show only against the source's whole state, and a tail moves at about 7 MB a second. A refusal loses nothing. |
+
+A first snapshot of 0.5.0 names no log. It supersedes the disks that its run weighed, which show by their generations. Beside any other disk with records, the command refuses.
+
+**Costs.** One more manual step if a disk of another history has records. A command of 0.5.0 refuses a tail that has a rival time, and still ranks disks as it did. A source that had led may keep a rival time from its tail, so that write is [never reported as not executed](a-cordon-that-was-not-executed.md).
+
+**Tests.** `second_losses.py best-disk`, `overtaken`, `other-history` and `listed`; `DiskRank.*`.
+
+**A wrong guess.** The independent test's `cut` case passed as soon as the others' orders were renewed, because they then finished the first run by themselves. It never reached the ranking. `best-disk` kills every server between the runs.

@@ -700,8 +700,8 @@ TEST_F(Restoring, ALeaderThatIsLeftAloneGivesABackup) {
       [&](const ClusterStatus& now) { return now.replicas[leader] && !now.leader(); }, 60s);
   const nopaxos::ReplicaStatus& alone = status.replicas[leader]->status;
   if (alone.executed <= alone.hard_state.sync_point) GTEST_SKIP() << "a failover hid it";
-  Shell taking(fmt::format("timeout 60 '{}' backup {} --config '{}' 2>&1", TIDELOCK_PROGRAM, backup,
-                           file.string()));
+  Shell taking(fmt::format("timeout 60 '{}' backup {} --allow-stale --config '{}' 2>&1",
+                           TIDELOCK_PROGRAM, backup, file.string()));
   ASSERT_THAT(taking.rest(), HasSubstr("the cluster is not serving"));
   EXPECT_TRUE(fs::exists(backup));
 }
@@ -740,7 +740,8 @@ TEST_F(Restoring, AHaltedReplicaGivesNoBackupIfAnotherHasMore) {
       60s);
   EXPECT_TRUE(eventually([&] {  // On a busy machine a replica may miss a survey.
     fs::remove(backup);
-    return tidelock("backup --allow-stale " + backup).output.find(" 2 principals") != std::string::npos;
+    return tidelock("backup --allow-stale " + backup).output.find(" 2 principals") !=
+           std::string::npos;
   }));
 }
 

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/entropy.h"
+#include "base/overloaded.h"
 #include "server/reports.h"
 
 namespace tidelock::server {
@@ -24,13 +25,33 @@ class ReplayGuard {
     if (order.challenge.nonce != nonce_ || order.challenge.issued_at < now - kChallengeLasts) {
       return false;
     }
-    const bool only_reads = std::holds_alternative<Inquire>(order.body) ||
-                            std::holds_alternative<ReadBackup>(order.body);
-    if (!only_reads) nonce_ = entropy_();
+    if (can_change_something(order.body)) nonce_ = entropy_();
     return true;
   }
 
  private:
+  // There is no default, so a new order does not compile until it is listed here.
+  static bool can_change_something(const Order& order) {
+    const auto kinds = Overloaded{
+        [](const Inquire&) { return false; },
+        [](const ReadBackup&) { return false; },
+        [](const ReadConfig&) { return false; },
+        [](const ReadMembers&) { return false; },
+        [](const ReadMembersBeyondDamage&) { return false; },
+        [](const ReadTail&) { return false; },
+        [](const AcceptLoss&) { return true; },
+        [](const BeginBackup&) { return true; },
+        [](const ChangeConfig&) { return true; },
+        [](const GiveHolds&) { return true; },
+        [](const HandOver&) { return true; },
+        [](const MoveIn&) { return true; },
+        [](const ReadAddresses&) { return true; },  // The server then sends to them.
+        [](const TakeOver&) { return true; },
+        [](const TrustDisks&) { return true; },
+    };
+    return std::visit(kinds, order);
+  }
+
   Entropy entropy_;
   std::uint64_t nonce_;
 };

@@ -17,8 +17,9 @@ class ReplayGuardTest : public testing::Test {
 };
 
 TEST_F(ReplayGuardTest, AnOrderThatCanChangeSomethingIsObeyedOnce) {
-  for (const Order& kind : std::initializer_list<Order>{TakeOver{}, AcceptLoss{}, HandOver{},
-                                                        ReadAddresses{}, BeginBackup{}}) {
+  for (const Order& kind : std::initializer_list<Order>{
+           TakeOver{}, AcceptLoss{}, HandOver{}, ReadAddresses{}, BeginBackup{}, TrustDisks{},
+           ChangeConfig{}, MoveIn{}, GiveHolds{}}) {
     const Numbered<Order> order = fresh(kind);
     EXPECT_TRUE(guard.admit(order, kNow)) << kind.index();
     EXPECT_FALSE(guard.admit(order, kNow)) << kind.index();
@@ -26,10 +27,13 @@ TEST_F(ReplayGuardTest, AnOrderThatCanChangeSomethingIsObeyedOnce) {
 }
 
 TEST_F(ReplayGuardTest, ReadsLeaveAnotherOperatorsChallengeGood) {
-  const Numbered<Order> accept = fresh(AcceptLoss{});
-  EXPECT_TRUE(guard.admit(fresh(Inquire{}), kNow));
-  EXPECT_TRUE(guard.admit(fresh(ReadBackup{}), kNow));
-  EXPECT_TRUE(guard.admit(accept, kNow));
+  for (const Order& read :
+       std::initializer_list<Order>{Inquire{}, ReadBackup{}, ReadConfig{}, ReadMembers{},
+                                    ReadTail{}, ReadMembersBeyondDamage{}}) {
+    const Numbered<Order> accept = fresh(AcceptLoss{});
+    EXPECT_TRUE(guard.admit(fresh(read), kNow)) << read.index();
+    EXPECT_TRUE(guard.admit(accept, kNow)) << read.index();
+  }
 }
 
 TEST_F(ReplayGuardTest, AnOrderThatWasHeldBackIsNotObeyed) {

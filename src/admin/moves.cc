@@ -35,12 +35,26 @@ Presence presence(const ClusterStatus& status, std::uint8_t replica) {
   return status.replicas[replica] ? Presence::kAnswers : Presence::kSilent;
 }
 
-}  // namespace
+// A server that sends to the addresses in `config` is among those that answer.
+void drop_own_answer(std::vector<ReplicaAddresses>& answers, const config::Config& config) {
+  const auto is_listed = [](const Bytes& address, const config::Replica& replica) {
+    return replica.vacant() || address == replica.address.text();
+  };
+  const auto own = std::ranges::find_if(answers, [&](const ReplicaAddresses& answer) {
+    return std::ranges::equal(answer.by_index, config.replicas, is_listed);
+  });
+  if (own != answers.end()) answers.erase(own);
+}
 
-std::vector<config::Move> find_moves(const config::Config& config, seal::KeyRole role) {
+std::vector<config::Move> ask_for_moves(const config::Config& config, seal::KeyRole role,
+                                        std::optional<Member> server) {
   const seal::KeyringWatch keys(config.cluster_key, role);
   Operator admin(config, keys, 0s);
-  std::vector<config::Move> moves = moves_by_most(admin.locate_replicas(), config);
+  std::vector<ReplicaAddresses> answers = admin.locate_replicas();
+  if (server) drop_own_answer(answers, config);
+  std::vector<config::Move> moves = moves_by_most(answers, config);
+  std::erase_if(moves,
+                [&](const config::Move& move) { return replica_member(move.index) == server; });
   if (moves.empty()) return {};
   const ClusterStatus here = admin.survey(admin.survey_timeout());
   std::erase_if(moves, [&](const config::Move& move) { return here.in_view(move.index); });
@@ -51,6 +65,16 @@ std::vector<config::Move> find_moves(const config::Config& config, seal::KeyRole
     return presence(there, move.index) <= presence(here, move.index);
   });
   return moves;
+}
+
+}  // namespace
+
+std::vector<config::Move> find_moves(const config::Config& config, seal::KeyRole role) {
+  return ask_for_moves(config, role, std::nullopt);
+}
+
+std::vector<config::Move> find_moves_for(Member server, const config::Config& config) {
+  return ask_for_moves(config, seal::KeyRole::kCluster, server);
 }
 
 bool suggests_moves(const ClusterStatus& status, const config::Config& config) {

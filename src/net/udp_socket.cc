@@ -28,9 +28,12 @@ UdpSocket::UdpSocket(const Address& local) : UdpSocket(local, Sharing::kAlone) {
 UdpSocket::UdpSocket(const Address& local, Sharing sharing)
     : socket_(::socket(local.raw()->sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
               "open a UDP socket") {
+  if (sharing == Sharing::kMulticast) {
+    require(set_option(fd(), SOL_SOCKET, SO_REUSEADDR, 1), "share a port");
+  }
+  // A group's socket must not keep the stand-in of a wildcard's from their port.
   if (sharing != Sharing::kAlone) {
-    const int option = sharing == Sharing::kSteered ? SO_REUSEPORT : SO_REUSEADDR;
-    require(set_option(fd(), SOL_SOCKET, option, 1), "share a port");
+    require(set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1), "share a port");
   }
   // A place to send from reaches both families, whatever net.ipv6.bindv6only says.
   if (local.is_ipv6() && local == local.any()) set_option(fd(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
@@ -105,6 +108,16 @@ void UdpSocket::report_unreachable() {
   require(set_option(fd(), IPPROTO_IP, IP_RECVERR, 1), "ask for ICMP errors");
 }
 
+void UdpSocket::send_multicast_from(const Address& local) {
+  set_option(fd(), IPPROTO_IP, IP_MULTICAST_IF, local.ipv4_host());
+}
+
+// Both sockets need the option, so a second server still cannot bind here.
+void UdpSocket::share_port_with_group() {
+  require(set_option(fd(), SOL_SOCKET, SO_REUSEADDR, 1), "share a port");
+  require(set_option(fd(), IPPROTO_IP, IP_MULTICAST_ALL, 0), "ignore multicast groups");
+}
+
 bool UdpSocket::send(const Address& to, ByteView datagram) const {
   // A failure may be news of an earlier datagram, which is no reason to lose this one.
   for (int tries = 0; tries < 2; ++tries) {
@@ -130,6 +143,11 @@ std::optional<UdpSocket> UdpSocket::stand_in() const {
     if (shared == 0) {
       require(set_option(fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{1, &the_first}),
               "steer datagrams among sockets");
+    }
+    in_addr interface {};
+    size = sizeof interface;
+    if (::getsockopt(fd(), IPPROTO_IP, IP_MULTICAST_IF, &interface, &size) == 0) {
+      set_option(other.fd(), IPPROTO_IP, IP_MULTICAST_IF, interface);
     }
     return other;
   } catch (const Error&) {

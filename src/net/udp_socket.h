@@ -38,6 +38,11 @@ class UdpSocket {
   accept_gro_batches();  // Whole, where the kernel can; see Outbox, and Inbox::for_gro_batches().
   void report_unreachable();  // Keep ICMP errors. The owner must then take them.
 
+  // These two are for a socket on the wildcard address.
+  // Sends to multicast groups by the interface that has `local` now, if any has.
+  void send_multicast_from(const Address& local);
+  void share_port_with_group();  // Lets member_of() have our port, and takes none of its datagrams.
+
   // False, with errno set, if this machine could not send it.
   bool send(const Address& to, ByteView datagram) const;
   // A socket that sends from this one's address and port, and has an empty buffer. This one still

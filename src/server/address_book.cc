@@ -58,6 +58,7 @@ AddressBook::AddressBook(config::Config file, const std::optional<net::Address>&
 
 bool AddressBook::poll() {
   if (reading_.valid() && reading_.wait_for(0s) == std::future_status::ready) adopt_file();
+  if (search_.valid() && search_.wait_for(0s) == std::future_status::ready) adopt_moves();
   const bool is_first = !std::exchange(polled_, true);
   const bool changed = resolver_.poll() || is_first;
   if (changed) log_changes();
@@ -66,6 +67,23 @@ bool AddressBook::poll() {
 
 void AddressBook::read_again(const config::Path& file) {
   if (!reading_.valid()) reading_ = std::async(std::launch::async, config::load, file);
+}
+
+void AddressBook::look_for_moves(const MoveFinder& find, Instant now) {
+  if (search_.valid() || now < search_at_) return;
+  search_at_ = now + kMoveSearchInterval;
+  search_ = std::async(std::launch::async, find, config_);
+}
+
+void AddressBook::adopt_moves() {
+  try {
+    const std::vector<config::Move> moves = search_.get();
+    if (moves.empty()) return;
+    file_ = config::with_moves(file_, moves);
+    follow(list_);
+  } catch (const std::runtime_error& error) {
+    log::warn("cannot ask where the replicas are", {{"why", error.what()}});
+  }
 }
 
 void AddressBook::follow(const nopaxos::MemberList& list) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <future>
 #include <map>
 #include <optional>
@@ -9,6 +10,7 @@
 
 #include "base/strong.h"
 #include "config/config.h"
+#include "config/members.h"
 #include "net/resolver.h"
 #include "protocol/member_list.h"
 #include "server/member.h"
@@ -18,6 +20,9 @@ namespace tidelock::server {
 // Of the replicas' addresses, as the configuration spells them.
 using AddressesDigest = Opaque<struct AddressesDigestTag>;
 [[nodiscard]] AddressesDigest digest_addresses(const config::Config& config);
+
+// Asks the running servers which replicas are not where a configuration says. It may throw Error.
+using MoveFinder = std::function<std::vector<config::Move>(const config::Config&)>;
 
 // Where a server or an operator's command sends to. It follows DNS, and can be told to read the
 // configuration again. A server whose name has never resolved has no address, and so is silent.
@@ -44,6 +49,9 @@ class AddressBook {
   // Reads the file on another thread. A later poll() takes the servers' addresses from it, and
   // nothing else.
   void read_again(const config::Path& file);
+  // Calls `find` on another thread, unless it has done so lately. A later poll() takes the moves,
+  // which last until the file is read again.
+  void look_for_moves(const MoveFinder& find, Instant now);
 
   // Takes the servers from `list`, as config::with_members() does. Throws Error for a bad address.
   void follow(const nopaxos::MemberList& list);
@@ -65,6 +73,7 @@ class AddressBook {
  private:
   static constexpr Duration kLookupInterval = 2s;
   static constexpr Duration kHeardAddressLasts = 1s;
+  static constexpr Duration kMoveSearchInterval = 2s;
 
   struct Heard {
     net::Address at;
@@ -72,6 +81,7 @@ class AddressBook {
   };
 
   void adopt_file();
+  void adopt_moves();
   void log_changes();
 
   config::Config file_;
@@ -81,6 +91,8 @@ class AddressBook {
   net::Resolver resolver_;
   std::map<Member, Heard> heard_;  // Only of names with several addresses.
   std::future<config::Config> reading_;
+  std::future<std::vector<config::Move>> search_;
+  Instant search_at_;
   bool polled_ = false;
   std::string file_problem_;  // Logged already, as are these two.
   std::vector<std::string> logged_failures_;

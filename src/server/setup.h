@@ -29,6 +29,7 @@ struct Invocation {
   Binding binding{};
   Vitals* vitals = nullptr;           // If a supervisor probes this process.
   std::vector<config::Move> moves{};  // For a spare, whose file may have missed them.
+  MoveFinder find_moves{};            // With none, the server goes by its file.
 
   [[nodiscard]] Launch launch() const;
 };

@@ -42,7 +42,8 @@ class Machine:
 class SpreadCluster(Cluster):
     """Five replicas and two sequencers, running and healthy. The script's own machine is 10.0.0.1, or fd00::1."""
 
-    def __init__(self, settings="", ipv6=False):
+    def __init__(self, settings="", ipv6=False, prepare=lambda machine: None, serve_flags=()):
+        """`prepare` is called with each machine before its server starts, with `serve_flags`."""
         shell("ip link add lan address 02:00:00:00:00:01 type bridge mcast_snooping 0")
         shell("ip address add 10.0.0.1/24 dev lan && ip link set lan up")
         if ipv6:
@@ -64,8 +65,9 @@ class SpreadCluster(Cluster):
         for index in range(5):
             flags = ["--replica", index] if index else ["--first"]
             need(self.run_on(("replica", index), "init", *flags).wait() == 0, "init failed")
-        for server in self.machines:
-            self.run_on(server, *server)
+        for server, machine in self.machines.items():
+            prepare(machine)
+            self.run_on(server, *server, *serve_flags)
         self.must("wait-healthy")
 
     def run_on(self, server, *words):

@@ -243,6 +243,36 @@ def old_addresses() -> None:
     verdict(stepped_in and code == 0, f"the spare stepped in: {stepped_in}; wait-healthy then exited {code}")
 
 
+def added_with_old_address(role: str) -> None:
+    """A server gets the file of an operator who has missed `replace`. The replaced machine runs again."""
+    site = Site()
+    late, old = Machine().copy_from(site.desk), site.replicas[2]
+    successor = site.replace(old)
+    old.start()
+    moved = late.add(role).start().says(f"address={successor.address}")
+    code = site.desk.cli("wait-healthy").returncode
+    verdict(moved and code == 0, f"the new {role} took the successor's address: {moved}; wait-healthy exited {code}")
+
+
+def spare_starts_first() -> None:
+    """A spare whose file has missed `replace` becomes a voter. After a power cut it starts while nobody can tell it of the move."""
+    site = Site(spares=1)
+    spare = site.spares.pop()
+    site.replace(site.replicas[2])
+    site.desk.must("wait-healthy")
+    site.replicas.pop(0).stop()
+    need(spare.says("replacement finished"), "the spare did not step in")
+    site.desk.must("wait-healthy")
+    for machine in (spare, *site.servers()):
+        machine.lose_power()
+    spare.log.write_text("")
+    need(spare.start().says("event=listening"), "the spare did not start its replica")
+    for machine in site.servers():
+        machine.start()
+    run = site.desk.cli("wait-healthy")
+    verdict(run.returncode == 0, f"wait-healthy exited {run.returncode}")
+
+
 def pending_move() -> None:
     """The operator's file has a new address at which nothing runs yet. No command may undo that edit."""
     site = Site()
@@ -382,7 +412,8 @@ def replaced_machine() -> None:
 {"running-monitor": running_monitor, "shorter-names": shorter_names, "replaced-machine": replaced_machine,
  "repeated": repeated, "old-address": old_address, "old-addresses": old_addresses, "pending-move": pending_move,
  "moved-proxy": lambda: moved_proxy(False), "heard-elsewhere": lambda: moved_proxy(True), "unmoved-proxies": unmoved_proxies,
- "moved-back-by-hand": moved_back_by_hand,
+ "moved-back-by-hand": moved_back_by_hand, "spare-starts-first": spare_starts_first,
+ "added-replica": lambda: added_with_old_address("replica"), "added-sequencer": lambda: added_with_old_address("sequencer"),
  "moved-back": moved_back, "added-again-twice": lambda: added_again(True), "rotation-after-a-removal": rotation_after_a_removal,
  "commands": commands, "monitor": monitor, "addresses": addresses, "proxies": proxies, "removed": removed, "loss": loss,
  "lost-change": lost_change, "seven": seven, "added-again": added_again, "added-during-a-wait": added_during_a_wait}[sys.argv[1]]()

@@ -260,6 +260,40 @@ def copy_at_a_new_address() -> None:
     verdict(not moved and seen["address"] == original.address, f"the copy moved the replica: {moved}; the members have {seen}")
 
 
+def replaced_spare() -> None:
+    """D34: a spare that had become a replica is replaced, and boots again with its old file. Its successor then dies."""
+    site = Site(spares=2)
+    old, other = site.spares
+    other.stop()
+    site.replicas.pop(0).stop()
+    need(old.says("replacement finished"), "the first spare did not step in")
+    site.desk.must("members", "--save")
+    site.spares.remove(old)
+    old.index = 3
+    site.replicas.append(old)
+    successor = site.replace(old)
+    site.desk.must("wait-healthy")
+    old.index = 0
+    need(old.start().says("the spare cannot act"), "the old machine did not start")
+    successor.stop()
+    moved = old.says("at a new address", seconds=5)
+    done = not moved and other.start().says("replacement finished")
+    verdict(done, f"the old machine took the replica back: {moved}; the other spare stepped in: {done}")
+
+
+def replaced_founder() -> None:
+    """D34: a replaced machine runs its replica again, and sends to its peers. Its successor is dead."""
+    site = Site(spares=1)
+    old, spare = site.replicas[2], site.spares[0]
+    spare.stop()
+    successor = site.replace(old)
+    site.desk.must("wait-healthy")
+    old.start()
+    successor.stop()
+    done = spare.start().says("replacement finished")
+    verdict(done, f"the spare stepped in: {done}")
+
+
 def founders() -> None:
     """N51: max_ttl is raised between `init` and the first start, at which every replica runs as a spare."""
     home = Machine()
@@ -281,7 +315,8 @@ def founders() -> None:
     verdict(int(wait[1]) > 1, f"with the shorter max_ttl, a second cluster waits for {wait[1]} h")
 
 
-{"founders": founders, "before-zones": before_zones, "new-address": new_address, "new-address-alone": new_address_alone,
+{"replaced-spare": replaced_spare, "replaced-founder": replaced_founder,
+ "founders": founders, "before-zones": before_zones, "new-address": new_address, "new-address-alone": new_address_alone,
  "new-address-beside-a-spare": new_address_beside_a_spare, "copy-at-a-new-address": copy_at_a_new_address,
  "after-replace": after_replace, "after-zones": after_zones, "emptied": emptied, "former-machine": former_machine, "rotation": rotation,
  "silent": rotation_beside_a_silent_one, "down-for-a-rotation": down_for_a_rotation, "upgraded": upgraded,

@@ -118,6 +118,12 @@ class SpareLookout {
     return is_ours ? place : std::nullopt;
   }
 
+  // Whether the log has moved that replica away from the address at which this disk ran it.
+  [[nodiscard]] bool has_successor(std::uint8_t place) const {
+    return members_.replicas[place].address !=
+           remembered_members(spare().machine).replicas[place].address;
+  }
+
   // Whether the file gives this replica its address, by its own entry or by a spare's.
   [[nodiscard]] bool file_lists(std::uint8_t place) const {
     const config::Replica& replica = config().replicas[place];
@@ -146,6 +152,12 @@ class SpareLookout {
     if (!place) {
       return fmt::format("it is not a member, and {} holds data; move that aside",
                          machine.data.string());
+    }
+    if (has_successor(*place)) {
+      return fmt::format(
+          "replica {} has moved to {}. Once it votes there, move {} aside to use this machine as a "
+          "spare again",
+          *place, members_.replicas[*place].address, machine.data.string());
     }
     return fmt::format(
         "it is not a member at {0}, and {1} holds data of replica {2}. If its address has changed, "
@@ -246,7 +258,8 @@ bool await_membership(SpareLookout& lookout, const Binding& binding) {
     if (status.silent()) throw Error("no server answers");
     if (holds_data(machine)) {
       const std::optional place = lookout.place_of_its_disk();
-      if (!place || lookout.file_lists(*place) || !policy.is_dead(*place)) {
+      if (!place || lookout.has_successor(*place) || lookout.file_lists(*place) ||
+          !policy.is_dead(*place)) {
         throw Error("{}", lookout.advice_on_data());
       }
       require_fit_machine(machine, binding, lookout.config());

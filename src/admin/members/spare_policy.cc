@@ -13,7 +13,8 @@ void SparePolicy::time_absences(const ClusterStatus& status, const config::Confi
   const Duration step = std::min(now - std::exchange(observed_at_, now), kLongestStep);
   for (const std::uint8_t index : status.indexes(Member::Role::kReplica)) {
     const bool heard = std::ranges::any_of(status.replicas, [&](const auto& peer) {
-      return peer && peer->hears[index] != nopaxos::Incarnation{};
+      return peer && peer->hears[index] != nopaxos::Incarnation{} &&
+             (peer->peers.strangers.value_or(0) >> index & 1) == 0;
     });
     Absence& absence = absences_[index];
     const nopaxos::MemberId member = config.replicas[index].id;

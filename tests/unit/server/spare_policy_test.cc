@@ -53,6 +53,16 @@ TEST_F(SpareWatching, ReplacesAReplicaOfItsZoneThatNobodyHasHeardForTheSetTime) 
   EXPECT_EQ(choice_after(1s), 2);
 }
 
+TEST_F(SpareWatching, DoesNotTakeAStrangerForTheReplica) {
+  run_spare_in("b");
+  status.replicas[2].reset();
+  status.replicas[4]->hears[2] = {7};
+  status.replicas[4]->peers.strangers = 1U << 3;
+  EXPECT_FALSE(choice_after(1min));
+  status.replicas[4]->peers.strangers = 1U << 2;
+  EXPECT_EQ(choice_after(10s), 2);
+}
+
 TEST_F(SpareWatching, CountsNeitherAnOutageNorItsOwnPause) {
   run_spare_in("b");
   status.replicas[2].reset();

@@ -90,7 +90,7 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     pb::TxnRequest txn;
     add_compare(txn, key_, pb::Compare::MOD).set_mod_revision(number(joined_));
     if (created_ != joined_) {
-      const Version* ahead = predecessor();
+      const Version* ahead = predecessor(core_.mirror().revision());
       if (ahead == nullptr) return;
       add_compare(txn, Bytes(ahead->key->text()), pb::Compare::CREATE)
           .set_create_revision(number(ahead->created));
@@ -114,29 +114,32 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     joined_ = revision_of(response.header().revision());
     created_ = core_.mirror().find(key_, joined_)->created;
     call_->keep(shared_from_this());
-    if (!call_->is_over()) look();
+    if (!call_->is_over()) look(/*is_fresh=*/predecessor(joined_) == nullptr);
   }
 
-  [[nodiscard]] const Version* predecessor() const {
+  [[nodiscard]] const Version* predecessor(Revision at) const {
     const Version* last = nullptr;
-    const Mirror& mirror = core_.mirror();
-    mirror.scan(contenders_for(request_.name()), mirror.revision(), [&](const Version& each) {
+    core_.mirror().scan(contenders_for(request_.name()), at, [&](const Version& each) {
       if (each.created < created_ && (last == nullptr || each.created > last->created))
         last = &each;
     });
     return last;
   }
 
-  void look() {
+  // The change that ends a wait may be old news, and the key may have gone since. So a grant
+  // follows a barrier that began after the wait, or the commit that joined an empty queue.
+  void look(bool is_fresh) {
     if (alert_) core_.watchers.remove(std::exchange(alert_, nullptr));
     const Mirror& mirror = core_.mirror();
     const Version* own = mirror.find(key_, mirror.revision());
     if (own == nullptr || own->created != created_) return call_->finish(error::kSessionExpired);
-    if (const Version* ahead = predecessor()) {
+    if (const Version* ahead = predecessor(mirror.revision())) {
       alert_ = std::make_shared<Alert>(mirror, KeyRange{Bytes(ahead->key->text())},
-                                       [self = shared_from_this()](auto) { self->look(); });
+                                       [self = shared_from_this()](auto) { self->look(false); });
       return core_.watchers.add(alert_);
     }
+    if (!is_fresh)
+      return core_.when_fresh(call_, [self = shared_from_this()] { self->look(true); });
     has_won_ = true;
     if (purpose_ == For::kLock) {
       pb::LockResponse response;

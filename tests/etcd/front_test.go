@@ -269,6 +269,35 @@ func TestTheLockServiceSharesAQueueWithGosMutex(t *testing.T) {
 	expectError(t, concurrency.ErrSessionExpired)(nil, <-expired)
 }
 
+// The waiter's front learns of the unlock several pages before it learns that the waiter's key is gone.
+func TestTheLockServiceGrantsNothingOnOldNews(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	slow := c.startFront("--timeout", "60s")
+	client, delayed := connect(t, c.Etcd), connect(t, slow.url).ActiveConnection()
+	service := lpb.NewLockClient(client.ActiveConnection())
+	for name, contend := range map[string]func(name []byte, lease int64) (any, error){
+		"lock": func(name []byte, lease int64) (any, error) {
+			return lpb.NewLockClient(delayed).Lock(ctx, &lpb.LockRequest{Name: name, Lease: lease})
+		},
+		"election": func(name []byte, lease int64) (any, error) {
+			return epb.NewElectionClient(delayed).Campaign(ctx, &epb.CampaignRequest{Name: name, Lease: lease})
+		},
+	} {
+		held, lease := must(service.Lock(ctx, &lpb.LockRequest{Name: []byte(name)})), must(client.Grant(ctx, 600)).ID
+		ended := make(chan error)
+		go func() { _, err := contend([]byte(name), int64(lease)); ended <- err }()
+		eventually(t, "the waiter joined", func() bool { return count(ctx, client, name+"/") == 2 })
+		must(pb.NewKVClient(delayed).Put(ctx, &pb.PutRequest{Key: []byte("after the join")}))
+		pause(t, slow.Process.Pid)
+		must(service.Unlock(ctx, &lpb.UnlockRequest{Key: held.Key}))
+		fill(ctx, client, 1000, func(i int) string { return fmt.Sprint("other/", i) }, "")
+		must(client.Revoke(ctx, lease))
+		must(service.Lock(ctx, &lpb.LockRequest{Name: []byte(name)}))
+		signal(slow.Process.Pid, syscall.SIGCONT)
+		expectError(t, concurrency.ErrSessionExpired)(nil, <-ended)
+	}
+}
+
 // A first try that was delayed joins after its retry, and its front hears late that it was cancelled.
 func TestTheLockServiceWithdrawsNoKeyThatAnotherCallHolds(t *testing.T) {
 	c, ctx := startCluster(t), patient(t)

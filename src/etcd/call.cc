@@ -2,6 +2,8 @@
 
 #include <google/protobuf/util/json_util.h>
 
+#include <algorithm>
+
 #include "etcd/core.h"
 
 namespace tidelock::etcd {
@@ -14,15 +16,35 @@ constexpr std::size_t kBytesPerRequest = 1 << 10;  // Beyond its own.
 constexpr std::size_t kStreamRoom = 256 << 10;
 constexpr std::size_t kMostUnsent = 128 << 20;  // For a client that asks on, and does not read.
 
+// protobuf prints fewer levels than it parses, so each nested transaction is printed by itself.
+bool print_json(const Message& message, Bytes& out) {
+  const auto* txn = google::protobuf::DynamicCastToGenerated<pb::TxnResponse>(&message);
+  if (txn == nullptr || std::ranges::none_of(txn->responses(), &pb::ResponseOp::has_response_txn)) {
+    json::JsonPrintOptions options;
+    options.preserve_proto_field_names = true;
+    return MessageToJsonString(message, &out, options).ok();  // It appends.
+  }
+  bool is_ok = print_json(txn->header(), out += R"({"header":)");
+  out += txn->succeeded() ? R"(,"succeeded":true,"responses":[)" : R"(,"responses":[)";
+  for (const pb::ResponseOp& op : txn->responses()) {
+    is_ok &= op.has_response_txn() ? print_json(op.response_txn(), out += R"({"response_txn":)")
+                                   : print_json(op, out);
+    out += op.has_response_txn() ? "}," : ",";
+  }
+  out.replace(out.size() - 1, 1, "]}");
+  return is_ok;
+}
+
 }  // namespace
 
 Call::Call(Core& core, ToLoop& loop, http::Rpc& rpc, const Method& method, Format format,
-           bool needs_leader)
+           const http::RpcHead& head)
     : core_(core),
       loop_(loop),
       method_(method),
       format_(format),
-      needs_leader_(needs_leader),
+      needs_leader_(head.needs_leader),
+      deadline_(head.timeout ? Cluster::now() + *head.timeout : kNever),
       rpc_(&rpc),
       charge_(core.bytes_in_progress, kBytesPerRequest) {}
 
@@ -60,8 +82,17 @@ void Call::on_last_message() {
 void Call::pass_on(std::shared_ptr<Message> request) {
   core_.cluster.post([this, self = shared_from_this(), request = std::move(request)]() mutable {
     if (core_.cluster.reader().is_closing()) finish(error::kStopped);
+    heed_deadline();
     if (!is_over_) method_.serve(core_, self, std::move(request));
   });
+}
+
+// A caller that has given up may be unable to say so.
+void Call::heed_deadline() {
+  if (is_over_ || timer_ || deadline_ == kNever) return;
+  timer_.emplace(core_.cluster.schedule(),
+                 [this](Instant) { shared_from_this()->finish(error::kPastDeadline); });
+  timer_->set(deadline_);
 }
 
 void Call::on_closed() {
@@ -81,12 +112,10 @@ void Call::close(const Status& status) {
 void Call::write(const Message& message, std::size_t counted) {
   if (rpc_ == nullptr) return;
   Bytes bytes;
-  if (format_ == Format::kJson) {
-    json::JsonPrintOptions options;
-    options.preserve_proto_field_names = true;
-    if (!MessageToJsonString(message, &bytes, options).ok()) return refuse(error::kAnswerTooLarge);
-  } else {
+  if (format_ == Format::kProtobuf) {
     message.SerializeToString(&bytes);
+  } else if (!print_json(message, bytes)) {
+    return refuse(error::kTimedOut);  // It may have been a write.
   }
   queued_ += counted;
   rpc_->send(bytes);
@@ -113,15 +142,17 @@ void Call::send(std::shared_ptr<const Message> message) {
 
 bool Call::has_room() const { return unsent_ < kStreamRoom; }
 
-// etcd's client resumes a watch elsewhere after a timeout. It asks for the other error if its
-// caller would rather know.
+// etcd's client opens a stream elsewhere after a timeout, but "no leader" ends its watches and
+// keep-alives for good. So that is for a caller that has asked for it, and only in a long outage.
 void Call::finish(const Status& status) {
   if (is_over_) return;
-  const bool lacks_leader =
-      needs_leader_ && method_.kind != Method::Kind::kUnary && &status == &error::kTimedOut;
-  loop_.add([self = shared_from_this(), status = lacks_leader ? error::kNoLeader : status] {
-    self->close(status);
-  });
+  Status told = status;
+  if (method_.kind != Method::Kind::kUnary &&
+      (&status == &error::kTimedOut || &status == &error::kNoLeader)) {
+    told = needs_leader_ && core_.follower.standing().has_given_up() ? error::kNoLeader
+                                                                     : error::kTimedOut;
+  }
+  loop_.add([self = shared_from_this(), told] { self->close(told); });
   end();
 }
 
@@ -134,6 +165,7 @@ void Call::keep(std::shared_ptr<Session> session) {
 
 void Call::end() {
   is_over_ = true;
+  if (timer_) timer_->set(kNever);
   if (!session_) return;
   const CallPointer self = shared_from_this();
   core_.open_calls.erase(self);

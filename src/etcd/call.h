@@ -3,10 +3,11 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 
 #include "etcd/errors.h"
 #include "etcd/handoff.h"
-#include "etcd/mirror.h"
+#include "etcd/standing.h"
 #include "http/rpc.h"
 
 namespace tidelock::etcd {
@@ -17,7 +18,7 @@ using CallPointer = std::shared_ptr<Call>;
 using Message = google::protobuf::Message;
 using ToLoop = Handoff<std::function<void()>>;
 
-// A part of the front's memory for calls in progress, for as long as it lives.
+// A part of some total, such as the memory of calls in progress, for as long as it lives.
 class Charge {
  public:
   Charge(std::atomic<std::size_t>& total, std::size_t bytes) : total_(total), bytes_(bytes) {
@@ -53,6 +54,7 @@ class Session {
  public:
   virtual ~Session() = default;
   virtual void on_over() = 0;  // The call has been finished or cancelled.
+  [[nodiscard]] virtual Standing::Need need() const { return Standing::Need::kMirror; }
 };
 
 class Call final : public http::Rpc::Listener, public std::enable_shared_from_this<Call> {
@@ -60,7 +62,7 @@ class Call final : public http::Rpc::Listener, public std::enable_shared_from_th
   enum class Format : bool { kProtobuf, kJson };
 
   Call(Core& core, ToLoop& loop, http::Rpc& rpc, const Method& method, Format format,
-       bool needs_leader);
+       const http::RpcHead& head);
 
   // For the loop.
   void on_message(ByteView bytes) override;
@@ -85,6 +87,7 @@ class Call final : public http::Rpc::Listener, public std::enable_shared_from_th
  private:
   void stamp(pb::Header& header, Revision revision) const;
   void end();
+  void heed_deadline();
   void pass_on(std::shared_ptr<Message> request);
   void write(const Message& message, std::size_t counted);
   void close(const Status& status);
@@ -95,6 +98,7 @@ class Call final : public http::Rpc::Listener, public std::enable_shared_from_th
   const Method& method_;
   const Format format_;
   const bool needs_leader_;
+  const Instant deadline_;               // Its caller's.
   std::atomic<std::size_t> unsent_ = 0;  // The bytes of a stream's answers.
 
   // The loop's.
@@ -105,6 +109,7 @@ class Call final : public http::Rpc::Listener, public std::enable_shared_from_th
 
   // The core's.
   std::shared_ptr<Session> session_;
+  std::optional<client::Timer> timer_;  // For the deadline.
   bool is_over_ = false;
 };
 

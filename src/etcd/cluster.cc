@@ -17,10 +17,24 @@ std::shared_ptr<api::Engine> connect(const api::Setup& setup) {
                                        client::Routes::kFollow, api::Callbacks::kInline);
 }
 
+client::RecordPort port_of(api::Engine& engine, Cluster::Wait wait) {
+  client::RecordPort port = api::record_port(engine);
+  if (wait == Cluster::Wait::kForTimeout) return port;
+  port.write = [&engine](leases::Operation operation, Instant now, client::ReplyHandler on_reply) {
+    engine.client().ask(
+        std::move(operation), nopaxos::Priority::kOrdinary, [](Instant) { return true; }, now,
+        std::move(on_reply));
+  };
+  return port;
+}
+
 }  // namespace
 
 Cluster::Cluster(const api::Setup& setup, Bytes space)
-    : space_(std::move(space)), warn_(setup.sources.warn), reader_(connect(setup)) {
+    : space_(std::move(space)),
+      timeout_(setup.settings.retry_for),
+      warn_(setup.sources.warn),
+      reader_(connect(setup)) {
   api::Setup quiet = setup;
   quiet.sources.warn = [](const std::string&) {};  // The reader follows the same key file.
   while (writers_.size() < kWriters) writers_.push_back({connect(quiet)});
@@ -36,14 +50,14 @@ void Cluster::hand_over(Writes writes) {
   Writer& writer = *std::ranges::min_element(writers_, {}, &Writer::load);
   writer.load += writes.size();
   writer.engine->post([this, &writer, writes = std::move(writes)](Instant now) mutable {
-    const client::RecordPort port = api::record_port(*writer.engine);
-    for (auto& [write, handler] : writes) {
-      write(port, space_, now, [this, &writer, on_reply = std::move(handler)](auto& reply) mutable {
-        post([&writer, on_reply = std::move(on_reply), reply] {
-          --writer.load;
-          on_reply(reply);
-        });
-      });
+    for (auto& [write, handler, wait] : writes) {
+      write(port_of(*writer.engine, wait), space_, now,
+            [this, &writer, on_reply = std::move(handler)](auto& reply) mutable {
+              post([&writer, on_reply = std::move(on_reply), reply] {
+                --writer.load;
+                on_reply(reply);
+              });
+            });
     }
   });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <tuple>
 #include <vector>
 
 #include "api/engine.h"
@@ -18,6 +19,8 @@ class Cluster {
   // It runs on a writer's thread, so it may use only what it has captured.
   using Write = std::function<void(client::RecordPort, const Bytes& space, Instant now,
                                    client::ReplyHandler)>;
+  // How long a write that has been sent waits for its outcome, before that is called unknown.
+  enum class Wait : bool { kForTimeout, kUntilDecided };
 
   Cluster(const api::Setup& setup, Bytes space);
   ~Cluster() { close(); }
@@ -28,14 +31,15 @@ class Cluster {
   void close();  // From then on, a job runs in its caller's thread.
 
   // The reply comes on the core.
-  void write(Write write, client::ReplyHandler on_reply) {
-    writes_.add({std::move(write), std::move(on_reply)});
+  void write(Write write, client::ReplyHandler on_reply, Wait wait = Wait::kForTimeout) {
+    writes_.add({std::move(write), std::move(on_reply), wait});
   }
   [[nodiscard]] bool is_writing() const;
   [[nodiscard]] api::Engine& reader() { return *reader_; }
   [[nodiscard]] client::Schedule& schedule() { return reader_->client().connection().schedule(); }
   [[nodiscard]] std::uint64_t random() { return reader_->client().connection().random(); }
   [[nodiscard]] const Bytes& space() const { return space_; }
+  [[nodiscard]] Duration timeout() const { return timeout_; }  // Its --timeout.
 
   // The error for a reply that its caller has no use for. etcd's texts have no room for the cause,
   // so these two log it.
@@ -50,11 +54,12 @@ class Cluster {
     std::size_t load = 0;
   };
 
-  using Writes = std::vector<std::pair<Write, client::ReplyHandler>>;
+  using Writes = std::vector<std::tuple<Write, client::ReplyHandler, Wait>>;
 
   void hand_over(Writes writes);
 
   Bytes space_;
+  Duration timeout_;
   std::function<void(const std::string&)> warn_;
   Instant quiet_until_ = Instant::min();
   std::shared_ptr<api::Engine> reader_;

@@ -40,6 +40,7 @@ inline constexpr Status kTimedOut{kUnavailable, "etcdserver: request timed out"}
 inline constexpr Status kNoLeader{kUnavailable, "etcdserver: no leader"};
 inline constexpr Status kUnhealthy{kUnavailable, "etcdserver: unhealthy cluster"};
 inline constexpr Status kStopped{kUnavailable, "etcdserver: server stopped"};
+inline constexpr Status kPastDeadline{kDeadlineExceeded, "context deadline exceeded"};
 inline constexpr Status kSessionExpired{kUnknown, "mutex: session is expired"};
 inline constexpr Status kNotElected{kUnknown, "election: not leader"};
 inline constexpr Status kNobodyElected{kUnknown, "election: no leader"};
@@ -47,7 +48,14 @@ inline constexpr Status kNoLeaderKey{kUnknown, "\"leader\" field must be provide
 
 // These have no text in etcd that a client looks for.
 inline constexpr Status kMalformed{kInvalidArgument, "the request is malformed"};
+inline constexpr Status kTooDeep{kInvalidArgument, "the request is nested too deeply"};
+inline constexpr Status kRounded{
+    kInvalidArgument,
+    "a revision or a lease's id has been rounded; send all its digits, as a string"};
+inline constexpr Status kTooMuchWork{kResourceExhausted,
+                                     "the transaction's ranges cover over 8 million keys in all"};
 inline constexpr Status kAnswerTooLarge{kResourceExhausted, "the answer would be over 1 GiB"};
+inline constexpr Status kHistoryLost{kUnavailable, "a watch fell behind the history that is kept"};
 inline constexpr Status kSpaceIsGone{kFailedPrecondition, "this front's space does not exist"};
 
 }  // namespace error

@@ -1,7 +1,6 @@
 #include "etcd/evaluation.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace tidelock::etcd {
 namespace {
@@ -10,7 +9,7 @@ using pb::Compare;
 using pb::RangeRequest;
 
 constexpr std::size_t kMostAnswerBytes = 1 << 30;
-constexpr Revision kAnyRevision{std::numeric_limits<std::uint64_t>::max()};
+constexpr std::size_t kMostKeys = 8'000'000;  // Looked at. The largest space has half as many.
 
 // An absent key has zeros, but no value.
 bool holds_for(const Compare& compare, const Row& row) {
@@ -80,6 +79,12 @@ Evaluation::Evaluation(const Mirror& mirror, const Terms& terms, const pb::TxnRe
   if (error == nullptr) run(txn, response);
 }
 
+bool Evaluation::answer_may_pass_a_limit() const {
+  const std::uint64_t bytes = mirror_.index().kept_bytes();
+  return unread_ranges_ * bytes > kMostAnswerBytes ||
+         looked_at_ + unread_ranges_ * bytes / leases::kBytesPerVersion > kMostKeys;
+}
+
 void Evaluation::run(const pb::TxnRequest& txn, pb::TxnResponse* response) {
   const bool succeeded = all_hold(txn.compare());
   if (response != nullptr) {
@@ -87,6 +92,7 @@ void Evaluation::run(const pb::TxnRequest& txn, pb::TxnResponse* response) {
     response->set_succeeded(succeeded);
   }
   for (const pb::RequestOp& op : succeeded ? txn.success() : txn.failure()) {
+    if (error != nullptr) return;
     pb::ResponseOp* answer = response != nullptr ? response->add_responses() : nullptr;
     const auto part = [&](auto of) { return answer != nullptr ? (answer->*of)() : nullptr; };
     if (op.has_request_range()) {
@@ -98,7 +104,6 @@ void Evaluation::run(const pb::TxnRequest& txn, pb::TxnResponse* response) {
     } else {
       run(op.request_txn(), part(&pb::ResponseOp::mutable_response_txn));
     }
-    if (error != nullptr) return;
   }
 }
 
@@ -109,7 +114,7 @@ bool Evaluation::all_hold(const google::protobuf::RepeatedPtrField<Compare>& com
   for (const Compare& compare : compares) {
     leases::Commit::Guard guard{range_of(compare.key(), compare.range_end()), 0, terms_.at};
     bool holds = true;
-    mirror_.scan(guard.keys, terms_.at, [&](const Version& version) {
+    scan(guard.keys, terms_.at, [&](const Version& version) {
       ++guard.count;
       holds = holds && holds_for(compare, row_of(version));
     });
@@ -126,6 +131,7 @@ void Evaluation::range(const RangeRequest& request, pb::RangeResponse* response)
   const Revision named = revision_of(request.revision());
   if (named > terms_.at) error = &error::kFutureRevision;
   if (named < terms_.oldest && named != Revision{}) error = &error::kCompacted;
+  if (response == nullptr && !request.range_end().empty()) ++unread_ranges_;
   if (error != nullptr || response == nullptr) return;
 
   const bool sorts =
@@ -141,7 +147,7 @@ void Evaluation::range(const RangeRequest& request, pb::RangeResponse* response)
   if (named == Revision{}) {
     scan_with_changes(keys, take);
   } else {
-    mirror_.scan(keys, named, [&](const Version& version) { take(row_of(version)); });
+    scan(keys, named, [&](const Version& version) { take(row_of(version)); });
   }
 
   response->set_more(rows.size() > limit);
@@ -197,13 +203,19 @@ void Evaluation::erase(const pb::DeleteRequest& request, pb::DeleteResponse* res
   stamp(*response);
 }
 
+void Evaluation::scan(const KeyRange& keys, Revision at,
+                      absl::FunctionRef<void(const Version&)> visit) {
+  if (error == nullptr) looked_at_ += mirror_.scan(keys, at, visit);
+  if (looked_at_ > kMostKeys) error = &error::kTooMuchWork;
+}
+
 void Evaluation::scan_with_changes(const KeyRange& keys,
-                                   absl::FunctionRef<void(const Row&)> visit) const {
+                                   absl::FunctionRef<void(const Row&)> visit) {
   auto next = changed_.lower_bound(keys.from);
   const auto visit_change = [&] {
     if (const Row& row = changes[next++->second]; row.version > 0) visit(row);
   };
-  mirror_.scan(keys, terms_.at, [&](const Version& version) {
+  scan(keys, terms_.at, [&](const Version& version) {
     const ByteView key = version.key->text();
     while (next != changed_.end() && next->first < key) visit_change();
     next != changed_.end() && next->first == key ? visit_change() : visit(row_of(version));

@@ -23,6 +23,9 @@ class Evaluation {
   Evaluation(const Mirror& mirror, const Terms& terms, const pb::TxnRequest& txn,
              pb::TxnResponse* response);
 
+  // For a plan, which reads no range.
+  [[nodiscard]] bool answer_may_pass_a_limit() const;
+
   const Status* error = nullptr;  // Then the rest means nothing.
   leases::Commit plan;            // It has the same effect at any revision where its guards hold.
   std::vector<Row> changes;       // In that commit's order. A plan leaves their history out.
@@ -34,7 +37,8 @@ class Evaluation {
   void put(const pb::PutRequest& request, pb::PutResponse* response);
   void erase(const pb::DeleteRequest& request, pb::DeleteResponse* response);
 
-  void scan_with_changes(const KeyRange& keys, absl::FunctionRef<void(const Row&)> visit) const;
+  void scan(const KeyRange& keys, Revision at, absl::FunctionRef<void(const Version&)> visit);
+  void scan_with_changes(const KeyRange& keys, absl::FunctionRef<void(const Row&)> visit);
   void change(const Row& row);
   void show(const Row& row, pb::KeyValue& into);
   void stamp(auto& response) const {
@@ -45,6 +49,8 @@ class Evaluation {
   Terms terms_;
   absl::btree_map<ByteView, std::size_t> changed_;  // Indexes in `changes`.
   std::size_t answer_bytes_ = 0;
+  std::size_t looked_at_ = 0;
+  std::size_t unread_ranges_ = 0;
 };
 
 }  // namespace tidelock::etcd

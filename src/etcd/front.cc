@@ -4,6 +4,8 @@
 #include <absl/strings/strip.h>
 #include <boost/url/parse.hpp>
 
+#include <thread>
+
 #include "base/error.h"
 #include "etcd/json_rpc.h"
 #include "etcd/services.h"
@@ -23,8 +25,7 @@ class Router final : public http::Handler {
   std::shared_ptr<http::Rpc::Listener> open_rpc(const http::RpcHead& head,
                                                 http::Rpc& rpc) override {
     if (const Method* method = find_method(head.path, Call::Format::kProtobuf)) {
-      return std::make_shared<Call>(core_, to_loop_, rpc, *method, Call::Format::kProtobuf,
-                                    head.needs_leader);
+      return std::make_shared<Call>(core_, to_loop_, rpc, *method, Call::Format::kProtobuf, head);
     }
     rpc.finish(error::kNotCapable);
     return nullptr;
@@ -50,13 +51,14 @@ class Router final : public http::Handler {
     if (!exchange->reserve(callers_, renews ? http::Work::kUpkeep : http::Work::kNew)) {
       return exchange->respond(json_error(error::kTooManyRequests));
     }
-    const bool needs_leader = exchange->header("Grpc-Metadata-Hasleader") == "true";
+    const http::RpcHead head{
+        .needs_leader = exchange->header("Grpc-Metadata-Hasleader") == "true",
+        .timeout = http::parse_rpc_timeout(exchange->header("Grpc-Timeout").value_or(""))};
     const auto rpc =
         std::make_shared<JsonRpc>(std::move(exchange), method->kind != Method::Kind::kUnary,
                                   [this](const auto& closed) { open_.erase(closed); });
     open_.insert(rpc);
-    rpc->start(
-        std::make_shared<Call>(core_, to_loop_, *rpc, *method, Call::Format::kJson, needs_leader));
+    rpc->start(std::make_shared<Call>(core_, to_loop_, *rpc, *method, Call::Format::kJson, head));
   }
 
   [[nodiscard]] http::Response refusal(http::Status status, std::string_view why) const override {
@@ -119,6 +121,8 @@ Front::Front(const api::Setup& setup, const http::Listen& listen, const Options&
                                  options.max_connections, options.threads),
                              .max_body_bytes = kMostRequestBytes,
                              .speaks_grpc = true,
+                             // gRPC's clients use their other fronts until this one accepts them.
+                             .holds_back = [this] { return core_->follower.is_starting(); },
                              .too_large = error::kTooLarge});
   core_ = std::make_unique<Core>(setup, options.space,
                                  urls_in(options.advertised.empty() ? url() : options.advertised));
@@ -134,11 +138,10 @@ Front::~Front() {
 }
 
 void Front::drain(Duration limit) {
-  core_->cluster.post([&core = *core_] {
-    core.is_stopping = true;
-    core.finish_open_calls(error::kStopped);
-  });
+  const Instant end = net::now() + limit;
+  core_->cluster.post([&core = *core_] { core.stop(); });
   server_->drain(limit);
+  while (core_->contenders > 0 && net::now() < end) std::this_thread::sleep_for(10ms);
 }
 
 std::string Front::url() const { return std::string(absl::StripSuffix(server_->url(), "/")); }

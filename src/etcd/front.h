@@ -28,7 +28,8 @@ class Front {
   Front(const api::Setup& setup, const http::Listen& listen, const Options& options);
   ~Front();
 
-  // Ends streams and waits, so that their clients move on, and gives other calls up to `limit`.
+  // Ends streams and waits, so that their clients move on, and gives other calls, and the
+  // withdrawals from locks, up to `limit`.
   void drain(Duration limit);
   bool reload_certificate() { return server_->reload_certificate(); }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include <cmath>
 #include <sstream>
 
 namespace tidelock::etcd {
@@ -24,6 +25,8 @@ http::Status http_status_of(const Status& status) {
       return http::Status::kNotImplemented;
     case error::kUnavailable:
       return http::Status::kUnavailable;
+    case error::kDeadlineExceeded:
+      return http::Status::kGatewayTimeout;
     case error::kUnknown:
       return http::Status::kInternalError;
     default:
@@ -44,6 +47,20 @@ std::string error_in_stream(const Status& status) {
                     {"message", status.text}}}});
 }
 
+// protobuf's parser takes time in depth times size, and reads a rounded number as an exact one.
+const Status* find_error_in(const Json& value, int depth = 0) {
+  constexpr int kDeepest = 200;           // More than protobuf accepts.
+  constexpr double kLeastRounded = 1e14;  // Lua's cjson keeps 14 digits.
+  if (depth > kDeepest) return &error::kTooDeep;
+  if (value.is_number_float() && std::abs(value.get<double>()) >= kLeastRounded)
+    return &error::kRounded;
+  if (!value.is_structured()) return nullptr;
+  for (const Json& part : value) {
+    if (const Status* error = find_error_in(part, depth + 1)) return error;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 http::Response json_error(const Status& status) {
@@ -61,6 +78,7 @@ void JsonRpc::start(std::shared_ptr<Listener> listener) {
     for (Json value; !(in >> std::ws).eof();) {
       const std::streamoff begin = in.tellg();
       if (!(in >> value) || !value.is_object()) return finish(error::kMalformed);
+      if (const Status* error = find_error_in(value)) return finish(*error);
       messages.push_back(ByteView(body).substr(begin, in.tellg() - begin));
     }
   } catch (const Json::exception& error) {

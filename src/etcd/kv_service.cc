@@ -1,9 +1,11 @@
 #include "etcd/services.h"
+#include "leases/operations/versions.h"
 
 namespace tidelock::etcd {
 namespace {
 
-// A front that is behind the floor loses its watches, so the others get time to follow.
+// Before cluster version 5, a front that is behind the floor loses its watches. So the others get
+// time to follow.
 constexpr Duration kCompactionDelay = 100ms;
 
 // Runs `request` as the only operation of a transaction.
@@ -16,16 +18,26 @@ void serve_one(Core& core, const CallPointer& call, auto& request, auto request_
   });
 }
 
-void compact(Core& core, const CallPointer& call, Revision floor) {
+template <class Step>
+void compact(Core& core, const CallPointer& call, Step step) {
   core.cluster.write(
-      [floor](const auto& port, const Bytes& space, Instant now, auto on_reply) {
-        port.write(leases::RecordWrite{space, leases::RecordWrite::Compact{floor}}, now, on_reply);
+      [step](const auto& port, const Bytes& space, Instant now, auto on_reply) {
+        port.write(leases::RecordWrite{space, step}, now, on_reply);
       },
-      [&core, call](const client::Reply& reply) {
-        const auto* page = reply.as<leases::Spaces>();
-        if (page == nullptr) return call->finish(*core.cluster.explain(reply));
-        core.follower.note(page->spaces.front());
-        call->answer(pb::Done(), page->spaces.front().revision);
+      [&core, call, floor = step.floor](const client::Reply& reply) {
+        if (const auto* page = reply.as<leases::Spaces>()) {
+          core.follower.note(page->spaces.front());
+          return call->answer(pb::Done(), page->spaces.front().revision);
+        }
+        if (reply.as<leases::HistoryGone>() != nullptr) return call->finish(error::kCompacted);
+        const auto* failed = reply.as<leases::Failed>();
+        if (std::same_as<Step, leases::RecordWrite::Compact> || failed == nullptr ||
+            !leases::is_unsupported(*failed)) {
+          return call->finish(*core.cluster.explain(reply));
+        }
+        core.cluster.reader().run_at(reply.ended + kCompactionDelay, [=, &core](Instant) {
+          compact(core, call, leases::RecordWrite::Compact{floor});
+        });
       });
 }
 
@@ -54,8 +66,7 @@ void serve_compact(Core& core, const CallPointer& call, pb::CompactRequest& requ
   core.when_fresh(call, [&core, call, revision = revision_of(request.revision())] {
     if (revision > core.mirror().revision()) return call->finish(error::kFutureRevision);
     if (revision <= core.follower.space().floor.next()) return call->finish(error::kCompacted);
-    core.cluster.reader().run_at(Cluster::now() + kCompactionDelay,
-                                 [=, &core](Instant) { compact(core, call, revision.previous()); });
+    compact(core, call, leases::RecordWrite::Hide{revision.previous()});
   });
 }
 

@@ -10,11 +10,13 @@ constexpr std::chrono::seconds kLeastTtl = 2s;  // As in etcd, with its usual el
 
 struct KeepAliveStream final : Session {
   void on_over() override {}
+  [[nodiscard]] Standing::Need need() const override { return Standing::Need::kCluster; }
 };
 
 // Once the mirror has the revision of the list, too. With no id, it lists all.
 void with_anchors(Core& core, const CallPointer& call, leases::AnchorId id,
                   std::function<void(const leases::Anchors&)> use) {
+  if (!core.admits(*call, Standing::Need::kMirror)) return;
   const auto on_list = [&core, call, use = std::move(use)](const auto& list, auto failure) {
     if (failure != nullptr) return call->finish(*core.cluster.explain(*failure));
     core.follower.reach(list.revision, [call, use, list](const Status* outage) {
@@ -29,6 +31,7 @@ void with_anchors(Core& core, const CallPointer& call, leases::AnchorId id,
 
 void grant_lease(Core& core, const CallPointer& call, std::int64_t id, std::chrono::seconds ttl,
                  std::function<void(std::int64_t id, Revision)> on_granted) {
+  if (!core.admits(*call, Standing::Need::kCluster)) return;
   if (id == 0) id = number(Revision{core.cluster.random() >> 1 | 1});
   core.cluster.write(
       [id, ttl](auto port, const Bytes& space, Instant now, auto on_reply) {
@@ -54,6 +57,7 @@ void serve_grant(Core& core, const CallPointer& call, pb::GrantRequest& request)
 
 void serve_revoke(Core& core, const CallPointer& call, pb::LeaseId& request) {
   if (request.id() == 0) return call->finish(error::kLeaseNotFound);
+  if (!core.admits(*call, Standing::Need::kMirror)) return;
   core.cluster.write(
       [id = anchor_for(request.id())](auto port, const Bytes& space, Instant now, auto on_reply) {
         client::revoke_anchor(std::move(port), space, id, now, std::move(on_reply));
@@ -70,6 +74,7 @@ void serve_revoke(Core& core, const CallPointer& call, pb::LeaseId& request) {
 }
 
 void serve_keep_alive(Core& core, const CallPointer& call, std::shared_ptr<Message> request) {
+  if (!core.admits(*call, Standing::Need::kCluster)) return;
   if (!call->session()) call->keep(std::make_shared<KeepAliveStream>());
   core.renewals.add(call, std::static_pointer_cast<const pb::LeaseId>(std::move(request)));
 }

@@ -45,23 +45,23 @@ pb::Compare& add_compare(pb::TxnRequest& txn, const Bytes& key, pb::Compare::Tar
   return compare;
 }
 
-// Calls back with the changes of some keys from now on, or with none if some were missed.
+// Calls back when some keys change, or may have.
 class Alert final : public Watcher {
  public:
-  Alert(const Mirror& mirror, KeyRange keys, std::function<void(Changes)> ring)
+  Alert(const Mirror& mirror, KeyRange keys, std::function<void()> ring)
       : Watcher(std::move(keys), mirror.revision().next()), ring_(std::move(ring)) {}
 
   std::size_t take(Changes changes) override {
-    ring_(changes);
+    ring_();
     return changes.size();
   }
-  void on_compacted() override { ring_({}); }
+  void on_compacted() override { ring_(); }
 
  private:
-  std::function<void(Changes)> ring_;
+  std::function<void()> ring_;
 };
 
-// A Lock or a Campaign. Calls with one lease share a key, and each puts it. A cancelled call's
+// A Lock or a Campaign. Calls with one lease share a key, and each puts it. A failed call's
 // withdrawal may come at any time, so it is guarded to fail if another call can have the lock.
 class Contender final : public Session, public std::enable_shared_from_this<Contender> {
  public:
@@ -77,45 +77,38 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
   }
 
   void on_over() override {
-    if (alert_) core_.watchers.remove(std::exchange(alert_, nullptr));
+    stop_watching();
     if (!has_won_) withdraw();
   }
 
  private:
-  // No other call has put the key since, and either none had before, or it is not first in the wait
-  // queue.
-  void withdraw() {
-    const Version* own = core_.mirror().find(key_, core_.mirror().revision());
-    if (own == nullptr || own->revision != joined_) return;
-    pb::TxnRequest txn;
-    add_compare(txn, key_, pb::Compare::MOD).set_mod_revision(number(joined_));
-    if (created_ != joined_) {
-      const Version* ahead = predecessor(core_.mirror().revision());
-      if (ahead == nullptr) return;
-      add_compare(txn, Bytes(ahead->key->text()), pb::Compare::CREATE)
-          .set_create_revision(number(ahead->created));
-    }
-    add_delete(txn, key_);
-    core_.transact(std::move(txn), [self = shared_from_this()](auto failure, const auto& response) {
-      if (failure == nullptr && !response.succeeded()) self->withdraw();
-    });
-  }
-
+  // Only the put's revision tells our key from another call's, so its outcome is awaited for longer
+  // than the caller waits.
   void join(std::int64_t lease) {
     request_.set_lease(lease);
     key_ = fmt::format("{}/{:x}", request_.name(), lease);
     pb::TxnRequest txn;
     add_put(txn, key_, purpose_ == For::kElection ? request_.value() : "", lease);
-    core_.transact(std::move(txn), std::bind_front(&Contender::on_joined, shared_from_this()));
+    join_timer_.set(Cluster::now() + 2 * core_.cluster.timeout());
+    core_.transact(std::move(txn), std::bind_front(&Contender::on_joined, shared_from_this()),
+                   Cluster::Wait::kUntilDecided);
   }
 
   void on_joined(const Status* failure, const pb::TxnResponse& response) {
-    if (failure != nullptr) return call_->finish(*failure);
+    join_timer_.set(kNever);
     joined_ = revision_of(response.header().revision());
+    if (failure != nullptr) call_->finish(*failure);
+    if (call_->is_over()) return joined_ != Revision{} ? withdraw() : void();
     created_ = core_.mirror().find(key_, joined_)->created;
+    if (predecessor(joined_) == nullptr && has_its_key()) return win();
     call_->keep(shared_from_this());
-    if (!call_->is_over()) look(/*is_fresh=*/predecessor(joined_) == nullptr);
+    look(/*is_fresh=*/false);
   }
+
+  [[nodiscard]] const Version* own() const {
+    return core_.mirror().find(key_, core_.mirror().revision());
+  }
+  [[nodiscard]] bool has_its_key() const { return own() != nullptr && own()->created == created_; }
 
   [[nodiscard]] const Version* predecessor(Revision at) const {
     const Version* last = nullptr;
@@ -127,24 +120,32 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
   }
 
   // The change that ends a wait may be old news, and the key may have gone since. So a grant
-  // follows a barrier that began after the wait, or the commit that joined an empty queue.
+  // follows a barrier that began after the wait.
   void look(bool is_fresh) {
-    if (alert_) core_.watchers.remove(std::exchange(alert_, nullptr));
-    const Mirror& mirror = core_.mirror();
-    const Version* own = mirror.find(key_, mirror.revision());
-    if (own == nullptr || own->created != created_) return call_->finish(error::kSessionExpired);
-    if (const Version* ahead = predecessor(mirror.revision())) {
-      alert_ = std::make_shared<Alert>(mirror, KeyRange{Bytes(ahead->key->text())},
-                                       [self = shared_from_this()](auto) { self->look(false); });
-      return core_.watchers.add(alert_);
+    if (call_->is_over()) return;
+    stop_watching();
+    if (!has_its_key()) return call_->finish(error::kSessionExpired);
+    if (const Version* ahead = predecessor(core_.mirror().revision())) {
+      for (const ByteView key : {ahead->key->text(), ByteView(key_)}) {
+        core_.watchers.add(alerts_.emplace_back(
+            std::make_shared<Alert>(core_.mirror(), KeyRange{Bytes(key)},
+                                    [self = shared_from_this()] { self->look(false); })));
+      }
+    } else {
+      is_fresh ? win() : core_.once_current([self = shared_from_this()] { self->look(true); });
     }
-    if (!is_fresh)
-      return core_.when_fresh(call_, [self = shared_from_this()] { self->look(true); });
+  }
+
+  void stop_watching() {
+    for (const Watchers::Pointer& alert : std::exchange(alerts_, {})) core_.watchers.remove(alert);
+  }
+
+  void win() {
     has_won_ = true;
     if (purpose_ == For::kLock) {
       pb::LockResponse response;
       response.set_key(key_);
-      return call_->answer(std::move(response), mirror.revision());
+      return call_->answer(std::move(response), core_.mirror().revision());
     }
     pb::CampaignResponse response;
     pb::LeaderKey& leader = *response.mutable_leader();
@@ -152,18 +153,46 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     leader.set_key(key_);
     leader.set_rev(number(created_));
     leader.set_lease(request_.lease());
-    call_->answer(std::move(response), mirror.revision());
+    call_->answer(std::move(response), core_.mirror().revision());
+  }
+
+  // It goes on until the key is gone, or is another call's.
+  void withdraw() {
+    core_.once_current([self = shared_from_this()] { self->try_to_withdraw(); });
+  }
+
+  // No other call has put the key since, and either none had before, or it is not first in the wait
+  // queue.
+  void try_to_withdraw() {
+    if (own() == nullptr || own()->revision != joined_) return;
+    created_ = own()->created;
+    pb::TxnRequest txn;
+    add_compare(txn, key_, pb::Compare::MOD).set_mod_revision(number(joined_));
+    if (created_ != joined_) {
+      const Version* ahead = predecessor(core_.mirror().revision());
+      if (ahead == nullptr) return;
+      add_compare(txn, Bytes(ahead->key->text()), pb::Compare::CREATE)
+          .set_create_revision(number(ahead->created));
+    }
+    add_delete(txn, key_);
+    core_.transact(std::move(txn), [self = shared_from_this()](auto failure, const auto& response) {
+      if (failure != nullptr) return self->core_.soon([self] { self->withdraw(); });
+      if (!response.succeeded()) self->withdraw();
+    });
   }
 
   Core& core_;
   CallPointer call_;
   pb::ContendRequest request_;
   For purpose_;
+  Charge counted_{core_.contenders, 1};
+  client::Timer join_timer_{core_.cluster.schedule(),
+                            [this](Instant) { call_->finish(error::kTimedOut); }};
   Bytes key_;
   Revision joined_;
   Revision created_;
   bool has_won_ = false;
-  Watchers::Pointer alert_;
+  std::vector<Watchers::Pointer> alerts_;
 };
 
 // Announces each leader, and each value that it proclaims. A slow reader misses some, but not the

@@ -13,7 +13,7 @@ using Kind = Method::Kind;
 constexpr const char* kApiVersion = "3.6.0";
 
 void serve_members(Core& core, const CallPointer& call, pb::Nothing& /*request*/) {
-  call->answer(core.members.list, core.mirror().revision());
+  call->answer(core.members.list, core.follower.space().revision);
 }
 
 void serve_status(Core& core, const CallPointer& call, pb::Nothing& /*request*/) {
@@ -34,12 +34,12 @@ void serve_status(Core& core, const CallPointer& call, pb::Nothing& /*request*/)
 
 // Such an answer says that there is no alarm, or that authentication is off.
 void serve_nothing(Core& core, const CallPointer& call, pb::Nothing& /*request*/) {
-  call->answer(pb::Done(), core.mirror().revision());
+  call->answer(pb::Done(), core.follower.space().revision);
 }
 
 void serve_alarm(Core& core, const CallPointer& call, pb::AlarmRequest& request) {
   if (request.action() != pb::AlarmRequest::GET) return call->finish(error::kNotCapable);
-  call->answer(pb::Done(), core.mirror().revision());
+  call->answer(pb::Done(), core.follower.space().revision);
 }
 
 void serve_authenticate(Core& /*core*/, const CallPointer& call, pb::Nothing& /*request*/) {
@@ -54,7 +54,8 @@ void serve_version(Core& /*core*/, const CallPointer& call, pb::Nothing& /*reque
 }
 
 void serve_health(Core& core, const CallPointer& call, pb::Nothing& /*request*/) {
-  core.when_fresh(call, [call] {
+  core.follower.barrier([call](const Status* failure) {
+    if (failure != nullptr) return call->finish({error::kUnavailable, failure->text});
     const auto health = std::make_shared<pb::Health>();
     health->set_health("true");
     call->send(health);

@@ -5,11 +5,18 @@
 
 namespace tidelock::etcd {
 
-void Mirror::load(std::span<const leases::Record> records, Revision at) {
+void Mirror::restart_at(Revision base) {
   clear();
-  for (const leases::Record& record : records) add(row_of(record), /*place=*/0);
-  revision_ = kept_from_ = at;
-  raise_floor(at);
+  revision_ = kept_from_ = base;
+}
+
+void Mirror::add_older(std::span<const leases::Record> records, Revision base) {
+  for (const leases::Record& record : records) {
+    const leases::RecordKey* key = index_.find(record.key);
+    const bool is_known = key != nullptr && key->versions().front()->revision <= base;
+    if (record.revision <= base && !is_known) add(row_of(record), /*place=*/0);
+  }
+  check(index_.sort_versions(), "a key has one version at each revision");
 }
 
 void Mirror::advance(std::span<const Row> changes, Revision through) {
@@ -27,8 +34,9 @@ void Mirror::add(const Row& row, std::uint32_t place) {
   check(index_.add(*version.release()), "each change has a place of its own");
 }
 
-void Mirror::raise_floor(Revision floor) {
+void Mirror::raise_floor(Revision floor, std::uint64_t quota) {
   constexpr std::size_t kForgottenAtOnce = 8192;
+  compacted_ = floor.next();
   floor = std::min(floor, revision_);
   if (floor > *floor_) {
     earlier_floors_.push_back(std::exchange(floor_, std::make_shared<Revision>(floor)));
@@ -36,19 +44,21 @@ void Mirror::raise_floor(Revision floor) {
   while (!earlier_floors_.empty() && earlier_floors_.front().use_count() == 1) {
     earlier_floors_.pop_front();
   }
-  kept_from_ = std::max(kept_from_, earlier_floors_.empty() ? *floor_ : *earlier_floors_.front());
-  forget(kept_from_, kForgottenAtOnce);
-}
-
-void Mirror::forget(Revision through, std::size_t most) {
+  const Revision unpinned = earlier_floors_.empty() ? *floor_ : *earlier_floors_.front();
   const leases::SpaceIndex::History& history = index_.history();
-  while (most-- > 0 && !history.empty() && history.begin()->second->revision <= through) {
-    index_.forget_oldest_change([](const Version& version) { delete &version; });
+  for (std::size_t left = kForgottenAtOnce; left > 0 && index_.kept_bytes() > quota; --left) {
+    if (history.empty() || history.begin()->second->revision > unpinned) return;
+    forget_oldest_change();
   }
 }
 
+void Mirror::forget_oldest_change() {
+  note_whole_from(index_.history().begin()->second->revision);
+  index_.forget_oldest_change([](const Version& version) { delete &version; });
+}
+
 void Mirror::clear() {
-  forget(revision_, SIZE_MAX);
+  while (!index_.history().empty()) forget_oldest_change();
   for (const leases::RecordKey* key : index_.live()) delete key->live();
   index_ = {};
 }
@@ -58,17 +68,20 @@ const Version* Mirror::find(ByteView key, Revision at) const {
   return found != nullptr ? found->at(at) : nullptr;
 }
 
-void Mirror::scan(const KeyRange& keys, Revision at,
-                  absl::FunctionRef<void(const Version&)> visit) const {
+std::size_t Mirror::scan(const KeyRange& keys, Revision at,
+                         absl::FunctionRef<void(const Version&)> visit) const {
   if (!keys.end) {
     if (const Version* version = find(keys.from, at)) visit(*version);
-    return;
+    return 1;
   }
+  std::size_t looked_at = 0;
   index_.scan(keys.from, at, [&](const leases::RecordKey& key) {
+    ++looked_at;
     if (!keys.contains(key.text())) return false;
     if (const Version* version = key.at(at)) visit(*version);
     return true;
   });
+  return looked_at;
 }
 
 Row row_of(const Version& version) {

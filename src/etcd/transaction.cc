@@ -10,14 +10,22 @@ namespace {
 
 class Transaction : public std::enable_shared_from_this<Transaction> {
  public:
-  Transaction(Cluster& cluster, Follower& follower, pb::TxnRequest txn, TxnHandler on_end)
-      : cluster_(cluster), follower_(follower), txn_(std::move(txn)), on_end_(std::move(on_end)) {}
+  Transaction(Cluster& cluster, Follower& follower, pb::TxnRequest txn, TxnHandler on_end,
+              Cluster::Wait wait)
+      : cluster_(cluster),
+        follower_(follower),
+        txn_(std::move(txn)),
+        on_end_(std::move(on_end)),
+        wait_(wait) {}
 
   void begin() {
     if (const Status* error = find_error_in(txn_)) return fail(error);
-    const bool is_loaded = follower_.is_loaded();
-    if (is_loaded && is_serializable(txn_)) return answer_now();
-    is_loaded && !only_reads(txn_) ? plan(/*is_fresh=*/false) : follower_.barrier(plan_afresh());
+    // No guard covers the floor.
+    if (!follower_.is_loaded() || names_a_revision(txn_)) return follower_.barrier(plan_afresh());
+    const Standing::State state = follower_.standing().state();
+    if (is_serializable(txn_) && state != Standing::State::kDenied) return answer_now();
+    const bool may_plan = state == Standing::State::kCurrent && !only_reads(txn_);
+    may_plan ? plan(/*is_fresh=*/false) : follower_.barrier(plan_afresh());
   }
 
  private:
@@ -36,6 +44,10 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
   void plan(bool is_fresh) {
     if (only_reads(txn_)) return answer_now();
     Evaluation evaluation(mirror_, present(), txn_, nullptr);
+    if (evaluation.error == nullptr && evaluation.answer_may_pass_a_limit()) {
+      pb::TxnResponse trial;  // After the commit it would be too late to refuse.
+      evaluation.error = Evaluation(mirror_, present(), txn_, &trial).error;
+    }
     if (evaluation.error == nullptr && !evaluation.changes.empty()) {
       return commit(std::move(evaluation.plan), is_fresh);
     }
@@ -61,7 +73,7 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
       client::commit(std::move(port), std::move(request), now, std::move(on_reply));
     };
     cluster_.write(std::move(send),
-                   std::bind_front(&Transaction::on_reply, shared_from_this(), is_fresh));
+                   std::bind_front(&Transaction::on_reply, shared_from_this(), is_fresh), wait_);
   }
 
   void on_reply(bool was_fresh, const client::Reply& reply) {
@@ -82,15 +94,15 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
 
   // The commit has been made, so any error but a timeout would be a lie.
   void conclude(const leases::Committed& done, const Status* failure) {
-    if (failure != nullptr) return fail(&error::kTimedOut);
     pb::TxnResponse response;
+    response.mutable_header()->set_revision(number(done.revision));
+    if (failure != nullptr) return on_end_(&error::kTimedOut, response);
     const Evaluation evaluation(mirror_, {done.before, mirror_.kept_from(), done.revision}, txn_,
                                 &response);
     if (evaluation.error != nullptr) {
-      return fail(cluster_.refuse(error::kTimedOut, Bytes(evaluation.error->text)));
+      return on_end_(cluster_.refuse(error::kTimedOut, Bytes(evaluation.error->text)), response);
     }
     mirror_.advance(evaluation.changes, done.revision);
-    response.mutable_header()->set_revision(number(done.revision));
     on_end_(nullptr, response);
   }
 
@@ -104,14 +116,17 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
   Mirror& mirror_ = follower_.mirror();
   pb::TxnRequest txn_;
   TxnHandler on_end_;
-  Instant give_up_at_ = Cluster::now() + cluster_.reader().client().settings().retry_for;
+  Cluster::Wait wait_;
+  Instant give_up_at_ = Cluster::now() + cluster_.timeout();
   Mirror::Pin past_;
 };
 
 }  // namespace
 
-void transact(Cluster& cluster, Follower& follower, pb::TxnRequest txn, TxnHandler on_end) {
-  std::make_shared<Transaction>(cluster, follower, std::move(txn), std::move(on_end))->begin();
+void transact(Cluster& cluster, Follower& follower, pb::TxnRequest txn, TxnHandler on_end,
+              Cluster::Wait wait) {
+  std::make_shared<Transaction>(cluster, follower, std::move(txn), std::move(on_end), wait)
+      ->begin();
 }
 
 }  // namespace tidelock::etcd

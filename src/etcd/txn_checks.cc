@@ -109,6 +109,13 @@ bool only_reads(const pb::TxnRequest& txn) {
   return all_ops_in(txn, &pb::RequestOp::has_request_range);
 }
 
+bool names_a_revision(const pb::TxnRequest& txn) {
+  return !all_ops_in(txn, [](const pb::RequestOp& op) {
+    return op.has_request_txn() ? !names_a_revision(op.request_txn())
+                                : op.request_range().revision() <= 0;
+  });
+}
+
 bool is_serializable(const pb::TxnRequest& txn) {
   return txn.success_size() + txn.failure_size() > 0 &&
          all_ops_in(txn, [](const pb::RequestOp& op) { return op.request_range().serializable(); });

@@ -33,8 +33,10 @@ class WatchStream final : public Session {
   }
   void send(pb::WatchResponse response) { call_.answer(std::move(response), revision()); }
 
-  void serve(const std::shared_ptr<const pb::WatchRequest>& request);
-  void create(const std::shared_ptr<const Create>& request);
+  [[nodiscard]] bool can_serve_at_once(const pb::WatchRequest& request) const;
+  void serve(const std::shared_ptr<const pb::WatchRequest>& request, bool is_fresh);
+  void create(const std::shared_ptr<const Create>& request, bool is_fresh);
+  void begin(std::int64_t id, const std::shared_ptr<Watch>& watch, Revision start);
   void cancel(std::int64_t id, Revision compacted = {});
   void report_progress(Instant now);
 
@@ -53,9 +55,17 @@ class WatchStream::Watch final : public Watcher {
         Revision start)
       : Watcher(std::move(keys), start), stream_(stream), id_(id), request_(std::move(request)) {}
 
+  // After a barrier. No later compaction concerns it.
+  void note_compaction(Revision compacted) { compacted_ = compacted; }
+
   [[nodiscard]] bool wants_progress() const { return request_->progress_notify(); }
   [[nodiscard]] bool has_room() const override { return stream_.call_.has_room(); }
-  void on_compacted() override { stream_.cancel(id_, stream_.core_.mirror().compacted()); }
+  // Patroni overlooks the cancellation, so the stream ends too, once its other watches have theirs.
+  void on_compacted() override {
+    stream_.cancel(id_, stream_.core_.mirror().compacted());
+    stream_.core_.cluster.post(
+        [call = stream_.call_.shared_from_this()] { call->finish(error::kHistoryLost); });
+  }
 
   // Only fragments part the events of one revision.
   std::size_t take(Changes changes) override {
@@ -86,7 +96,7 @@ class WatchStream::Watch final : public Watcher {
   std::size_t describe_event(const Version& change, pb::Event& event) const {
     if (change.is_deletion()) event.set_type(pb::Event::DELETE);
     describe(row_of(change), *event.mutable_kv());
-    if (request_->prev_kv() && change.revision > stream_.core_.mirror().compacted()) {
+    if (request_->prev_kv() && change.revision > compacted_) {
       const Version* before = change.key->at(change.revision.previous());
       if (before != nullptr) describe(row_of(*before), *event.mutable_prev_kv());
     }
@@ -96,24 +106,32 @@ class WatchStream::Watch final : public Watcher {
   WatchStream& stream_;
   std::int64_t id_;
   std::shared_ptr<const Create> request_;
+  Revision compacted_;
   bool is_unfinished_ = false;  // Its last message was a fragment.
 };
 
-// Only a request about "now" needs a barrier, and those behind it, to keep their order. Go's client
-// creates one watch at a time, so a barrier for each would bound its lock handovers.
+// Go's client creates one watch at a time, so a barrier before each confirmation would bound its
+// lock handovers. The header of a stale mirror is harmless to a watch that starts at or before it.
+bool WatchStream::can_serve_at_once(const pb::WatchRequest& request) const {
+  const Follower& follower = core_.follower;
+  if (waiting_ > 0 || !follower.is_loaded()) return false;
+  if (request.has_cancel_request()) return true;
+  const Revision start = revision_of(request.create_request().start_revision());
+  return start != Revision{} && start <= revision() &&
+         follower.standing().state() == Standing::State::kCurrent;
+}
+
 void WatchStream::take(const std::shared_ptr<const pb::WatchRequest>& request) {
-  const bool is_about_now =
-      !request->has_cancel_request() && request->create_request().start_revision() == 0;
-  if (!is_about_now && waiting_ == 0 && core_.follower.is_loaded()) return serve(request);
+  if (can_serve_at_once(*request)) return serve(request, /*is_fresh=*/false);
   ++waiting_;
   core_.when_fresh(call_.shared_from_this(), [this, request] {
     --waiting_;
-    serve(request);
+    serve(request, /*is_fresh=*/true);
   });
 }
 
-void WatchStream::serve(const std::shared_ptr<const pb::WatchRequest>& request) {
-  if (request->has_create_request()) return create({request, &request->create_request()});
+void WatchStream::serve(const std::shared_ptr<const pb::WatchRequest>& request, bool is_fresh) {
+  if (request->has_create_request()) return create({request, &request->create_request()}, is_fresh);
   if (request->has_cancel_request()) return cancel(request->cancel_request().watch_id());
   if (!request->has_progress_request()) return;
   core_.watchers.show_news();
@@ -126,7 +144,7 @@ void WatchStream::on_over() {
   progress_.set(kNever);
 }
 
-void WatchStream::create(const std::shared_ptr<const Create>& request) {
+void WatchStream::create(const std::shared_ptr<const Create>& request, bool is_fresh) {
   const Bytes key = request->key().empty() ? Bytes(1, '\0') : request->key();
   KeyRange keys = range_of(key, request->range_end());
   std::int64_t id = request->watch_id();
@@ -148,12 +166,23 @@ void WatchStream::create(const std::shared_ptr<const Create>& request) {
   if (!refusal.empty()) return;
   const Revision start =
       request->start_revision() > 0 ? revision_of(request->start_revision()) : revision().next();
-  core_.watchers.add(watches_[id] =
-                         std::make_shared<Watch>(*this, id, request, std::move(keys), start));
-  core_.follower.wake();  // It may be behind.
+  const auto watch = watches_[id] =
+      std::make_shared<Watch>(*this, id, request, std::move(keys), start);
+  const auto job = std::bind_front(&WatchStream::begin, this, id, watch, start);
+  is_fresh ? job() : core_.when_fresh(call_.shared_from_this(), job);
   if (request->progress_notify() && !std::exchange(reports_progress_, true)) {
     progress_.set(Cluster::now() + kProgressInterval);
   }
+}
+
+// After a barrier, since only that shows every compaction.
+void WatchStream::begin(std::int64_t id, const std::shared_ptr<Watch>& watch, Revision start) {
+  const auto found = watches_.find(id);
+  if (found == watches_.end() || found->second != watch) return;
+  const Revision compacted = core_.mirror().compacted();
+  if (start <= revision() && start < compacted) return cancel(id, compacted);
+  watch->note_compaction(core_.mirror().oldest_readable());
+  core_.watchers.add(watch);
 }
 
 void WatchStream::cancel(std::int64_t id, Revision compacted) {
@@ -168,6 +197,7 @@ void WatchStream::cancel(std::int64_t id, Revision compacted) {
 
 void WatchStream::report_progress(Instant now) {
   progress_.set(now + kProgressInterval);
+  if (!core_.follower.is_loaded()) return;
   core_.watchers.show_news();
   for (const auto& [id, watch] : watches_) {
     if (watch->wants_progress() && watch->is_at(revision()) && call_.has_room()) send(about(id));

@@ -17,15 +17,16 @@ Bytes stem_of(const KeyRange& range) {
 }  // namespace
 
 void Watchers::add(const Pointer& watcher) {
+  watcher->state_ = Watcher::State::kCurrent;
   const auto [stem, is_new] = by_stem_.try_emplace(stem_of(watcher->keys_));
   if (is_new) ++stems_by_length_[stem->first.size()];
   stem->second.insert(watcher);
-  const Revision next = watcher->next_;
-  if (next <= shown_ || next < mirror_.compacted()) fall_behind(watcher, next);
+  if (watcher->next_ <= shown_) fall_behind(watcher, watcher->next_);
 }
 
 void Watchers::remove(const Pointer& watcher) {
-  if (std::exchange(watcher->state_, Watcher::State::kRemoved) == Watcher::State::kRemoved) return;
+  const Watcher::State was = std::exchange(watcher->state_, Watcher::State::kRemoved);
+  if (was == Watcher::State::kNew || was == Watcher::State::kRemoved) return;
   const auto stem = by_stem_.find(stem_of(watcher->keys_));
   stem->second.erase(watcher);
   if (!stem->second.empty()) return;
@@ -60,7 +61,7 @@ bool Watchers::help_laggards() {
     return each->state_ == Watcher::State::kBehind && each->has_room();
   };
   for (const Pointer& watcher : behind_) {
-    if (watcher->state_ == Watcher::State::kBehind && watcher->next_ < mirror_.compacted()) {
+    if (watcher->state_ == Watcher::State::kBehind && watcher->next_ <= mirror_.kept_from()) {
       remove(watcher);
       watcher->on_compacted();
     }

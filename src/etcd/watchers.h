@@ -24,7 +24,7 @@ class Watcher {
   [[nodiscard]] virtual bool has_room() const { return true; }
   // Returns how many it has taken, which must end with a revision. The rest come again.
   virtual std::size_t take(Changes changes) = 0;
-  virtual void on_compacted() = 0;  // It has been removed.
+  virtual void on_compacted() = 0;  // The mirror lacks its next change. It has been removed.
 
   // Whether it has seen exactly the changes up to that revision, which the others have been shown.
   [[nodiscard]] bool is_at(Revision revision) const {
@@ -33,11 +33,11 @@ class Watcher {
 
  private:
   friend class Watchers;
-  enum class State : std::uint8_t { kCurrent, kBehind, kRemoved };
+  enum class State : std::uint8_t { kNew, kCurrent, kBehind, kRemoved };
 
   KeyRange keys_;
   Revision next_;  // It wants no earlier change. This moves only when it is behind.
-  State state_ = State::kCurrent;
+  State state_ = State::kNew;
   std::vector<const Version*> news_;
 };
 

@@ -154,6 +154,7 @@ class Connection final : public Exchange,
 
   // The preface of HTTP/2 begins with a method that HTTP/1.1 does not have.
   void parse() {
+    if (around_.roster.is_closed()) return finish();
     constexpr ByteView kPreface = "PRI ";
     const ByteView text(static_cast<const char*>(unparsed_.data().data()), unparsed_.size());
     if (stage_ != Stage::kNew || !around_.settings.speaks_grpc ||

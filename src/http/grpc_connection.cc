@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/check.h"
+#include "net/clock.h"
 
 namespace tidelock::http {
 namespace {
@@ -18,6 +19,7 @@ constexpr std::size_t kPrefixBytes = 5;  // Before each message: "compressed", a
 constexpr std::size_t kLeastRead = 4 << 10;
 constexpr std::size_t kMostAtOnce = 256 << 10;  // Read or written.
 constexpr std::size_t kMostPartialBytes = 128 << 20;
+constexpr Duration kGoodbyeStep = 1s;
 constexpr std::uint32_t kMostStreams = 1 << 16;
 constexpr std::uint32_t kStreamWindow = 1 << 20;
 constexpr std::int32_t kConnectionWindow = 16 << 20;
@@ -43,10 +45,12 @@ class GrpcConnection final : public Roster::Entry,
     for (auto& [id, stream] : streams_) stream.on_closed();
     ::nghttp2_session_del(session_);
     around_.roster.remove(*this);
+    if (goodbye_ != Goodbye::kNone) around_.roster.end_goodbye();
   }
 
   void take(ByteView bytes) {
     if (::nghttp2_session_mem_recv(session_, data_of(bytes), bytes.size()) < 0) return close();
+    give_notice_of_a_drain();
     flush_soon();
     if (bytes.size() == received_.size()) received_.resize(std::min(2 * bytes.size(), kMostAtOnce));
     transport_->allow_tls_bytes(kMostAtOnce);
@@ -57,6 +61,8 @@ class GrpcConnection final : public Roster::Entry,
   }
 
  private:
+  enum class Goodbye : std::uint8_t { kNone, kNoticeGiven, kLastStreamNamed };
+
   class Stream final : public Rpc {
    public:
     Stream(GrpcConnection& owner, std::int32_t id) : owner_(owner), id_(id) {}
@@ -64,6 +70,7 @@ class GrpcConnection final : public Roster::Entry,
     void on_header(std::string_view name, std::string_view value) {
       if (name == ":path") head_.path = value;
       if (name == "hasleader") head_.needs_leader = value == "true";
+      if (name == "grpc-timeout") head_.timeout = parse_rpc_timeout(value);
       if (name == "content-type") is_grpc_ = value.starts_with("application/grpc");
     }
     void on_head() {
@@ -146,9 +153,37 @@ class GrpcConnection final : public Roster::Entry,
     if (!leaving_.empty() && transport_->time_since_progress() >= around_.settings.io_timeout) {
       return close();
     }
-    if (!around_.roster.is_draining() || std::exchange(said_goodbye_, true)) return;
+    give_notice_of_a_drain();
+    if (net::now() < goodbye_step_by_) return;
+    goodbye_ == Goodbye::kNoticeGiven ? take_no_more_streams() : close();
+  }
+
+  // As RFC 9113 advises in section 6.8. Once the ping is answered, no more streams are on their
+  // way.
+  void give_notice_of_a_drain() {
+    if (goodbye_ != Goodbye::kNone || !around_.roster.is_draining()) return;
+    around_.roster.begin_goodbye();
+    goodbye_ = Goodbye::kNoticeGiven;
+    goodbye_step_by_ = net::now() + kGoodbyeStep;
     ::nghttp2_submit_shutdown_notice(session_);
+    ::nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, nullptr);
     flush_soon();
+  }
+  // The client may send any later stream elsewhere.
+  void take_no_more_streams() {
+    if (goodbye_ != Goodbye::kNoticeGiven) return;
+    goodbye_ = Goodbye::kLastStreamNamed;
+    goodbye_step_by_ = kNever;
+    ::nghttp2_submit_goaway(session_, NGHTTP2_FLAG_NONE,
+                            ::nghttp2_session_get_last_proc_stream_id(session_), NGHTTP2_NO_ERROR,
+                            nullptr, 0);
+    flush_soon();
+  }
+  // Closing a socket with unread input resets the connection, which could destroy the last answers.
+  void hang_up() {
+    ErrorCode ignored;
+    transport_->socket().shutdown(Socket::shutdown_send, ignored);
+    goodbye_step_by_ = std::min(goodbye_step_by_, net::now() + kGoodbyeStep);
   }
 
   // All that this turn of the loop answers leaves in one write.
@@ -165,7 +200,7 @@ class GrpcConnection final : public Roster::Entry,
       leaving_.append(view_of(data, size));
     }
     is_flushing_ = !leaving_.empty();
-    if (!is_flushing_) return ::nghttp2_session_want_read(session_) == 0 ? close() : void();
+    if (!is_flushing_) return ::nghttp2_session_want_read(session_) == 0 ? hang_up() : void();
     transport_->write(asio::buffer(leaving_),
                       [self = shared_from_this()](ErrorCode error, std::size_t) {
                         error ? self->close() : self->flush();
@@ -181,7 +216,8 @@ class GrpcConnection final : public Roster::Entry,
   Bytes received_ = Bytes(kLeastRead, '\0');
   Bytes leaving_;
   bool is_flushing_ = false;
-  bool said_goodbye_ = false;
+  Goodbye goodbye_ = Goodbye::kNone;
+  Instant goodbye_step_by_ = kNever;  // If the client does not take its step by then.
 };
 
 GrpcConnection::GrpcConnection(std::shared_ptr<Transport> transport, Bytes host,
@@ -223,6 +259,8 @@ nghttp2_session_callbacks* GrpcConnection::callbacks() {
         return of(self).with_stream(id, [&](auto& stream) { stream.on_data(view_of(data, size)); });
       });
   ::nghttp2_session_callbacks_set_on_frame_recv_callback(all, [](auto, auto frame, void* self) {
+    if (frame->hd.type == NGHTTP2_PING && (frame->hd.flags & NGHTTP2_FLAG_ACK) != 0)
+      of(self).take_no_more_streams();
     const bool is_headers = frame->hd.type == NGHTTP2_HEADERS;
     if (!is_headers && frame->hd.type != NGHTTP2_DATA) return 0;
     return of(self).with_stream(frame->hd.stream_id, [&](Stream& stream) {

@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
@@ -23,6 +24,7 @@ class Roster {
  public:
   // In the order in which they are displaced. Only its Budget displaces a busy connection.
   enum class Rank : std::uint8_t { kNew, kServed, kAnswering, kBusy };
+  enum class Phase : std::uint8_t { kServing, kDraining, kClosed };  // Then no request begins.
 
   class Entry : public boost::intrusive::list_base_hook<> {
    public:
@@ -60,10 +62,16 @@ class Roster {
 
   [[nodiscard]] Budget& large_bodies() { return large_bodies_; }
 
-  // Any thread may call these three.
-  void drain() { draining_ = true; }
-  [[nodiscard]] bool is_draining() const { return draining_; }
-  [[nodiscard]] bool is_idle() const { return unfinished_ == 0; }
+  void enter(Phase phase, Instant now) {
+    phase_ = std::max(phase_, phase);
+    time_out(now);
+  }
+  [[nodiscard]] bool is_draining() const { return phase_ >= Phase::kDraining; }
+  [[nodiscard]] bool is_closed() const { return phase_ == Phase::kClosed; }
+  // A drain waits for such a connection, even while it has no request.
+  void begin_goodbye() { ++unfinished_; }
+  void end_goodbye() { --unfinished_; }
+  [[nodiscard]] bool is_idle() const { return unfinished_ == 0; }  // For any thread.
 
  private:
   using Entries = boost::intrusive::list<Entry>;
@@ -84,8 +92,8 @@ class Roster {
   Budget large_bodies_;
   std::size_t capacity_;
   std::size_t size_ = 0;
-  std::atomic<std::size_t> unfinished_ = 0;  // Entries that are busy or answering.
-  std::atomic<bool> draining_ = false;
+  std::atomic<std::size_t> unfinished_ = 0;  // Entries that are busy, answering or saying goodbye.
+  Phase phase_ = Phase::kServing;
   std::map<Bytes, Host> hosts_;
   std::set<std::pair<std::size_t, Host*>, std::greater<>> by_size_;
 };

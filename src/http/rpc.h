@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace tidelock::http {
 
@@ -14,6 +16,7 @@ struct RpcStatus {
     kOk = 0,
     kUnknown = 2,
     kInvalidArgument = 3,
+    kDeadlineExceeded = 4,
     kNotFound = 5,
     kPermissionDenied = 7,
     kResourceExhausted = 8,
@@ -31,7 +34,11 @@ struct RpcStatus {
 struct RpcHead {
   std::string path;
   bool needs_leader = false;  // etcd's metadata `hasleader`.
+  std::optional<Duration> timeout{};
 };
+
+// From the header `grpc-timeout`, such as "250m". Nothing if that is malformed, or over a year.
+[[nodiscard]] std::optional<Duration> parse_rpc_timeout(std::string_view text);
 
 // Use it only on its event loop, and not after finish() or Listener::on_closed().
 class Rpc {

@@ -7,6 +7,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_future.hpp>
 
 #include <algorithm>
 #include <deque>
@@ -25,6 +26,7 @@ namespace {
 
 constexpr Duration kSweepInterval = 250ms;
 constexpr Duration kPauseWithoutDescriptors = 100ms;
+constexpr Duration kPauseWhileHeldBack = 5ms;
 constexpr Duration kDrainCheckInterval = 100ms;
 constexpr int kAcceptedAtOnce = 64;
 // In place of a pause. A descriptor that is awaited again comes after every connection that is
@@ -95,8 +97,11 @@ class EventLoop final : public Loop {
     if (thread_.joinable()) thread_.join();
   }
 
-  // These three may be called from any thread.
-  void drain() { roster_.drain(); }
+  // These three may be called from any other thread. When the first returns, every connection
+  // knows.
+  void enter(Roster::Phase phase) {
+    asio::post(io_, asio::use_future([this, phase] { roster_.enter(phase, net::now()); })).wait();
+  }
   [[nodiscard]] bool is_idle() const { return roster_.is_idle(); }
   void adopt(int fd, const net::Address& from, const SharedTls& tls) {
     Socket socket(io_);
@@ -195,6 +200,7 @@ struct Server::Parts {
 
   // The first loop accepts for all, and deals the connections out.
   Duration accept_some() {
+    if (settings.holds_back && settings.holds_back()) return kPauseWhileHeldBack;
     for (int count = 0; count < kAcceptedAtOnce; ++count) {
       net::Address from;
       socklen_t size = sizeof from;
@@ -243,15 +249,24 @@ void Server::start(const MakeHandler& make_handler) {
   for (EventLoop& loop : parts.loops) loop.start();
 }
 
-// The last pause lets the loops send what the last requests left behind.
+// The pause lets the loops send what the last requests left behind. A request may begin during it,
+// and is then finished too.
 void Server::drain(Duration limit) {
-  for (EventLoop& loop : parts_->loops) loop.drain();
-  ::shutdown(parts_->listener.get(), SHUT_RDWR);
   const Instant end = net::now() + limit;
-  for (bool idle = false; !idle && net::now() < end;) {
-    idle = std::ranges::all_of(parts_->loops, &EventLoop::is_idle);
-    std::this_thread::sleep_for(kDrainCheckInterval);
-  }
+  const auto enter = [&](Roster::Phase phase) {
+    for (EventLoop& loop : parts_->loops) loop.enter(phase);
+  };
+  const auto await_idleness = [&] {
+    while (!std::ranges::all_of(parts_->loops, &EventLoop::is_idle) && net::now() < end) {
+      std::this_thread::sleep_for(kDrainCheckInterval);
+    }
+  };
+  enter(Roster::Phase::kDraining);
+  ::shutdown(parts_->listener.get(), SHUT_RDWR);
+  await_idleness();
+  if (net::now() < end) std::this_thread::sleep_for(kDrainCheckInterval);
+  enter(Roster::Phase::kClosed);
+  await_idleness();
 }
 
 bool Server::reload_certificate() {

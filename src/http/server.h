@@ -72,7 +72,9 @@ struct Settings {
       2min;                  // Between requests. Load balancers usually close theirs after 60 s.
   Headers headers;           // For every response.
   bool speaks_grpc = false;  // To a client that begins with the preface of HTTP/2.
-  RpcStatus too_large;       // Ends a call that has a message of over `max_body_bytes`.
+  // While this is true, new connections wait to be accepted. The first loop calls it.
+  std::function<bool()> holds_back{};
+  RpcStatus too_large;  // Ends a call that has a message of over `max_body_bytes`.
 };
 
 // Raises the process's limit on open files, and returns how many of the connections it then has

@@ -25,7 +25,8 @@ func (c *cluster) startMembers(count int) (fronts []*front, urls []string) {
 }
 
 func TestEtcdctl(t *testing.T) {
-	_, urls := startCluster(t).startMembers(3)
+	c := startCluster(t)
+	_, urls := c.startMembers(3)
 	turn := 0
 	ctl := func(words ...string) *exec.Cmd {
 		turn++
@@ -70,6 +71,8 @@ func TestEtcdctl(t *testing.T) {
 		second.end(syscall.SIGINT)
 	}
 	run(ctl("lock", "printer", "echo", "inside"), "inside")
+	run(ctl("put", "last", "word"), "OK")
+	run(exec.Command("etcdctl", "--endpoints", c.ofUp, "--command-timeout", "60s", "get", "last"), "word")
 }
 
 func TestPythonsClients(t *testing.T) {

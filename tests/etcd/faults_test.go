@@ -252,7 +252,7 @@ func TestAHistoryUnderFaultsIsLinearizable(t *testing.T) {
 	var fronts []*front
 	var urls []string
 	for range 3 {
-		fronts = append(fronts, c.startFront("--listen", freeAddress()))
+		fronts = append(fronts, c.startFront("--timeout", "5s", "--listen", freeAddress()))
 		urls = append(urls, fronts[len(fronts)-1].url)
 	}
 	start := must(connect(t, urls...).Get(patient(t), "r/")).Header.Revision
@@ -276,7 +276,7 @@ func TestAHistoryUnderFaultsIsLinearizable(t *testing.T) {
 		l.awaitProgress(t)
 		fronts[round].end(syscall.SIGKILL)
 		l.awaitProgress(t)
-		fronts[round] = c.startFront("--listen", strings.TrimPrefix(urls[round], "http://"))
+		fronts[round] = c.startFront("--timeout", "5s", "--listen", strings.TrimPrefix(urls[round], "http://"))
 
 		status := c.awaitHealth()
 		signal(status.Replicas[status.Leader].Pid, syscall.SIGKILL)
@@ -295,7 +295,7 @@ func TestAHistoryUnderFaultsIsLinearizable(t *testing.T) {
 	l.awaitProgress(t)
 	l.stopped.Store(true)
 	l.workers.Wait()
-	must(connect(t, urls...).Put(patient(t), "r/end", "end"))
+	must(connect(t, c.Etcd).Put(patient(t), "r/end", "end"))
 	watchers.Wait()
 	for _, other := range watched[1:] {
 		expect(t, "the watchers agree", slices.Equal(other, watched[0]), true)

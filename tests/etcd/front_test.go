@@ -191,8 +191,7 @@ func TestAFrontWithNoClusterRefusesAndThenRecovers(t *testing.T) {
 	f := c.startFront("--timeout", "3s")
 	client := connect(t, f.url)
 	must(connect(t, c.Etcd).Put(ctx, "a", "1"))
-	health := func() int { return must(http.Get(f.url + "/health")).StatusCode }
-	eventually(t, "it was healthy", func() bool { return health() == 200 })
+	eventually(t, "it was healthy", func() bool { return f.health() == 200 })
 	strict := client.Watch(clientv3.WithRequireLeader(ctx), "a", clientv3.WithCreatedNotify())
 	resuming := client.Watch(ctx, "a", clientv3.WithRev(must(client.Get(ctx, "a")).Header.Revision+1))
 	<-strict
@@ -209,8 +208,8 @@ func TestAFrontWithNoClusterRefusesAndThenRecovers(t *testing.T) {
 	}
 	ended := <-strict
 	expectError(t, rpctypes.ErrNoLeader)(nil, ended.Err())
-	expect(t, "its health", health(), 503)
-	expectError(t, rpctypes.ErrTimeout)(pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("a")}))
+	expect(t, "its health", f.health(), 503)
+	expectError(t, rpctypes.ErrNoLeader)(pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("a")}))
 	expect(t, "a serializable read", string(must(client.Get(ctx, "a", clientv3.WithSerializable())).Kvs[0].Value), "1")
 
 	resume()

@@ -3,10 +3,12 @@ package etcd
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -203,10 +205,11 @@ type watchStream struct {
 	stream    pb.Watch_WatchClient
 	received  chan *pb.WatchResponse
 	compacted map[int64]bool
+	unread    object // News that awaitRevision has taken.
 }
 
 func (s server) watch(ctx context.Context) watchStream {
-	w := watchStream{must(pb.NewWatchClient(s.connection).Watch(ctx)), make(chan *pb.WatchResponse, 1<<14), map[int64]bool{}}
+	w := watchStream{must(pb.NewWatchClient(s.connection).Watch(ctx)), make(chan *pb.WatchResponse, 1<<14), map[int64]bool{}, object{}}
 	go func() {
 		defer close(w.received)
 		for response, err := w.stream.Recv(); err == nil; response, err = w.stream.Recv() {
@@ -218,7 +221,8 @@ func (s server) watch(ctx context.Context) watchStream {
 
 // All that it has been told, once it has seen `revision`. The servers may batch events differently.
 func (w watchStream) newsThrough(revision int64) object {
-	news := object{}
+	news := maps.Clone(w.unread)
+	clear(w.unread)
 	for end := time.Now().Add(timeout); time.Now().Before(end); {
 		select {
 		case response := <-w.received:
@@ -249,6 +253,8 @@ func (w watchStream) newsThrough(revision int64) object {
 	}
 	panic(fmt.Sprint("a stream never reached revision ", revision))
 }
+
+func (w watchStream) awaitRevision(revision int64) { maps.Copy(w.unread, w.newsThrough(revision)) }
 
 type twinWatches struct {
 	*twins
@@ -331,12 +337,76 @@ func TestSeededRequestsGetEtcdsAnswersAndEvents(t *testing.T) {
 		}
 		errors[g.call(compact, &pb.CompactionRequest{Revision: max(2, g.revision())}, g.oneIn(2))["message"]] = true
 		stream := streams[round%len(streams)]
-		stream.send() // A watch may still be served until its front has heard of the compaction.
 		events += stream.send(g.watchRequests()...)
 		stream.send(cancellation(99))
 	}
 	t.Logf("%d revisions, %d events, and the errors %v", g.newest(), events, errors)
 	if g.newest() < 400 || events < 500 || len(errors) < 9 {
+		t.Fatal("the requests covered too little")
+	}
+}
+
+// In each round one front misses some requests and a compaction. It is then asked about them at once.
+func TestSeededRequestsGetEtcdsAnswersThroughFaults(t *testing.T) {
+	g := generator{rand.New(rand.NewPCG(seed(t), 1)), startTwins(t)}
+	g.call(rangeKeys, &pb.RangeRequest{Key: []byte("a")}, false)
+	streams := make([]twinWatches, len(g.fronts))
+	watchAt := func(front int) {
+		g.turnTo(front)
+		streams[front] = g.watch(g.ctx)
+		streams[front].send(creation(&pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, PrevKv: true}))
+	}
+	for front := range streams {
+		watchAt(front)
+	}
+	events, refusals := 0, 0
+	for round := range 18 {
+		victim, restarts := g.IntN(len(g.fronts)), round%3 == 2
+		var heal func()
+		if restarts {
+			g.processes[victim].end(pick(g, syscall.SIGKILL, syscall.SIGTERM))
+		} else {
+			heal = []func(*testing.T) func(){g.processes[victim].pause, g.processes[victim].cutOff}[round%3](t)
+		}
+		g.avoided = victim
+		before := g.newest()
+		for range 60 {
+			g.step()
+		}
+		// etcd cancels a watch that it has not yet served when it compacts.
+		for _, stream := range streams {
+			stream.etcd.awaitRevision(g.newest())
+		}
+		g.call(compact, &pb.CompactionRequest{Revision: max(2, g.newest()-g.Int64N(12))}, g.oneIn(2))
+		g.avoided = -1
+
+		if restarts {
+			g.processes[victim] = g.cluster.startFront()
+			g.fronts[victim] = dial(t, g.processes[victim].url)
+			watchAt(victim)
+		} else {
+			soon(heal)
+		}
+		old := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("a"), Revision: max(2, before)}}}
+		asks := []func(){
+			func() {
+				if g.call(txn, nested(putOfA, old).GetRequestTxn(), g.oneIn(2))["message"] != nil {
+					refusals++
+				}
+			},
+			func() { events += streams[victim].send(g.watchRequests()...) },
+			func() { g.step() },
+		}
+		for i := range asks {
+			g.turnTo(victim)
+			asks[(round/3+i)%len(asks)]()
+		}
+		for _, stream := range streams {
+			events += stream.send()
+		}
+	}
+	t.Logf("%d revisions, %d events, and %d reads below a compaction", g.newest(), events, refusals)
+	if g.newest() < 200 || events < 500 || refusals < 9 {
 		t.Fatal("the requests covered too little")
 	}
 }

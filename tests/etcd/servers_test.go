@@ -115,20 +115,36 @@ func (p *process) await(t *testing.T, pattern string) []string {
 	return found
 }
 
-// A cluster has the space "etcd", and the front of `up --etcd`.
+// A cluster has the space "etcd", and a front.
 type cluster struct {
 	t      *testing.T
 	Config string
 	Key    string // The principal default's, which may only read.
-	Etcd   string
+	Etcd   string // That front's URL.
+	ofUp   string // The URL of another, which `up --etcd` has started.
 	writer string // The key of a principal that may write.
 }
 
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T) *cluster { return startClusterOf(t, tidelock) }
+
+// Today's fronts also serve a cluster that is still at version 4.
+func forEachVersion(t *testing.T, test func(*testing.T, *cluster)) {
+	t.Run("Newest", func(t *testing.T) { test(t, startCluster(t)) })
+	t.Run("4", func(t *testing.T) {
+		const released = "../../build-released-0.5.0/build/tidelock"
+		if _, err := os.Stat(released); err != nil {
+			t.Skip("it needs tests/released/build --release 0.5.0 tidelock")
+		}
+		test(t, startClusterOf(t, released))
+	})
+}
+
+func startClusterOf(t *testing.T, program string) *cluster {
 	c := &cluster{t: t, writer: filepath.Join(t.TempDir(), "writer.key")}
-	up := launch(t, exec.Command(tidelock, "up", "--temporary", "--json", "--etcd", "127.0.0.1:0"))
+	up := launch(t, exec.Command(program, "up", "--temporary", "--json", "--etcd", "127.0.0.1:0"))
 	check(json.Unmarshal([]byte(up.await(t, `(?m)^\{.*\n`)[0]), c))
 	c.run("add-principal", "fronts", c.writer, "--admin", "etcd", "--connection-rate", "500000")
+	c.ofUp, c.Etcd = c.Etcd, c.startFront().url
 	return c
 }
 
@@ -151,15 +167,16 @@ type front struct {
 }
 
 // The test fails unless the front ends cleanly or by SIGKILL, so a sanitizer's report fails it too.
+// Its usual timeout is so long that it takes no stall of a busy machine for an outage.
 func (c *cluster) startFront(flags ...string) *front {
 	c.t.Helper()
 	words := append([]string{"etcd", "--space", "etcd", "--threads", "2"}, flags...)
-	for _, usual := range [][]string{{"--listen", "127.0.0.1:0"}, {"--key", c.writer}} {
+	for _, usual := range [][]string{{"--listen", "127.0.0.1:0"}, {"--key", c.writer}, {"--timeout", "10m"}} {
 		if !strings.Contains(strings.Join(flags, " "), usual[0]) {
 			words = append(words, usual...)
 		}
 	}
-	f := &front{process: launch(c.t, c.command(words...))}
+	f := &front{process: launch(c.t, inOwnGroup(c.command(words...)))}
 	c.t.Cleanup(func() {
 		f.end(syscall.SIGTERM)
 		if end := f.ProcessState.Sys().(syscall.WaitStatus); end != 0 && end.Signal() != syscall.SIGKILL {

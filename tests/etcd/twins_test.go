@@ -26,7 +26,10 @@ type twins struct {
 	t         *testing.T
 	ctx       context.Context
 	etcd      server
+	cluster   *cluster
 	fronts    []server
+	processes []*front // Of the fronts.
+	avoided   int      // The index of a front that gets no request, or -1.
 	turn      int
 	revisions []int64 // The fronts', by etcd's.
 }
@@ -36,12 +39,13 @@ type server struct {
 	connection *grpc.ClientConn
 }
 
+func dial(t *testing.T, url string) server { return server{url, connect(t, url).ActiveConnection()} }
+
 func startTwins(t *testing.T) *twins {
-	dial := func(url string) server { return server{url, connect(t, url).ActiveConnection()} }
-	w := &twins{t: t, ctx: patient(t), etcd: dial(startEtcd(t)), revisions: []int64{0}}
-	c := startCluster(t)
-	for _, url := range append(c.startFronts(2), c.Etcd) {
-		w.fronts = append(w.fronts, dial(url))
+	w := &twins{t: t, ctx: patient(t), etcd: dial(t, startEtcd(t)), cluster: startCluster(t), avoided: -1, revisions: []int64{0}}
+	for i := range 3 {
+		w.processes = append(w.processes, w.cluster.startFront())
+		w.fronts = append(w.fronts, dial(t, w.processes[i].url))
 	}
 	return w
 }
@@ -49,9 +53,13 @@ func startTwins(t *testing.T) *twins {
 func (w *twins) newest() int64 { return int64(len(w.revisions) - 1) }
 
 func (w *twins) nextFront() server {
-	w.turn++
+	if w.turn++; w.turn%len(w.fronts) == w.avoided {
+		w.turn++
+	}
 	return w.fronts[w.turn%len(w.fronts)]
 }
+
+func (w *twins) turnTo(front int) { w.turn = front + len(w.fronts) - 1 }
 
 func (w *twins) toFront(revision int64) int64 {
 	if revision < 0 {

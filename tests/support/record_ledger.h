@@ -40,6 +40,8 @@ class RecordLedger {
         spaces_[write.space] = {.revision = told.revision};
       }
       Space& space = spaces_.at(write.space);
+      if (told.floor == space.revision)
+        space.revision = std::max(space.revision, told.revision);  // It rises above its floor.
       space.quota = told.quota.bytes;
       const bool agrees = told.revision == space.revision && told.records == space.live.size() &&
                           told.live_bytes == bytes_of(space, space.live);

@@ -29,7 +29,7 @@ Result write_records(State& state, const Operation& operation, const Condition* 
   return state.records.apply(
       wrapped != nullptr ? std::get<RecordWrite>(*wrapped) : std::get<RecordWrite>(operation),
       wrapped != nullptr ? condition_of(operation) : condition,
-      {token_source(state), is_met, state.registrar.grants_from()});
+      {token_source(state), is_met, state.registrar.grants_from(), state.config.version});
 }
 
 bool try_to_write_records(State& state, Dispatcher& dispatcher, const Account& account,
@@ -45,7 +45,8 @@ bool try_to_write_records(State& state, Dispatcher& dispatcher, const Account& a
 
 // The successor counts from above every token that the lost cluster can have issued.
 void inherit_records(State& successor, const State& lost, std::uint64_t slot) {
-  successor.records.inherit(lost.records, slot, successor.registrar.revision());
+  successor.records.inherit(lost.records, slot, successor.registrar.revision(),
+                            successor.config.version, token_source(successor));
 }
 
 }  // namespace tidelock::leases

@@ -118,9 +118,15 @@ struct RecordWrite {
   struct RevokeAnchor {
     AnchorId id;
   };
+  // Spaces, or HistoryGone if the floor is that high already. It raises the floor as Compact does,
+  // but the space keeps the history until it needs the room, for Changes that name their end.
+  struct Hide {
+    RecordRevision floor;
+  };
 
   Bytes space;
-  std::variant<Finish, Stage, Compact, Add, Set, Remove, GrantAnchor, RenewAnchors, RevokeAnchor>
+  std::variant<Finish, Stage, Compact, Add, Set, Remove, GrantAnchor, RenewAnchors, RevokeAnchor,
+               Hide>
       step;
 
   [[nodiscard]] bool manages_space() const {
@@ -151,7 +157,7 @@ struct RecordRead {
   struct Changes {  // RecordSlice or HistoryGone: whole commits' changes, oldest first.
     Keys keys;
     RecordRevision after;  // Zero for the newest, so the answer only says where to start.
-    RecordRevision at;     // The last to be included. Zero for the newest.
+    RecordRevision at;     // The last to be included. Zero for the newest. See Hide.
     std::uint32_t offset = 0;
   };
   struct Describe {  // Spaces, whose names start with `space` and sort after `after`.

@@ -77,17 +77,17 @@ class Slicer {
   Bytes bytes_;
 };
 
-HistoryGone history_gone(const SpaceRow& space) {
-  return {{space.floor.value}, {space.revision.value}};
-}
-
 }  // namespace
+
+HistoryGone history_gone(const SpaceRow& space) {
+  return {{space.shown_floor().value}, {space.revision.value}};
+}
 
 // A key that has no record at `at` can come or go between two slices. That moves only the page's
 // end, so a client can use whatever joins up.
 Result read_page(const RecordRead::List& list, const SpaceRow& space, const SpaceIndex& index) {
   const RecordRevision at = list.at == RecordRevision{} ? space.revision : list.at;
-  if (at < space.floor) return history_gone(space);
+  if (at < space.shown_floor()) return history_gone(space);
   if (at > space.revision) return above_revision(at, space.revision);
   Slicer slicer(list.offset);
   if (!list.keys.prefix) {
@@ -110,9 +110,9 @@ Result read_page(const RecordRead::List& list, const SpaceRow& space, const Spac
 Result read_page(const RecordRead::Changes& changes, const SpaceRow& space,
                  const SpaceIndex& index) {
   const RecordRevision after = changes.after == RecordRevision{} ? space.revision : changes.after;
-  if (after < space.floor) return history_gone(space);
-  const RecordRevision last =
-      changes.at == RecordRevision{} ? space.revision : std::min(changes.at, space.revision);
+  const bool names_end = changes.at != RecordRevision{};
+  if (after < (names_end ? space.floor : space.shown_floor())) return history_gone(space);
+  const RecordRevision last = names_end ? std::min(changes.at, space.revision) : space.revision;
   Slicer slicer(changes.offset);
   RecordRevision through = after;
   for (auto change = index.history_after(after); change != index.history().end(); ++change) {

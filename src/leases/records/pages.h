@@ -6,6 +6,8 @@
 
 namespace tidelock::leases {
 
+[[nodiscard]] HistoryGone history_gone(const SpaceRow& space);
+
 [[nodiscard]] Result read_page(const RecordRead::List& list, const SpaceRow& space,
                                const SpaceIndex& index);
 [[nodiscard]] Result read_page(const RecordRead::Changes& changes, const SpaceRow& space,

@@ -36,7 +36,7 @@ Result RecordStore::apply(const RecordWrite& write, const Condition* condition,
       [&](const RecordWrite::GrantAnchor& step) { return grant(*space, step, leases); },
       [&](const RecordWrite::RenewAnchors& step) { return renew(*space, step); },
       [&](const RecordWrite::RevokeAnchor& step) { return revoke(*space, step.id, leases); },
-      [&](const auto&) { return change_space(*space, write); },
+      [&](const auto&) { return change_space(*space, write, leases); },
   };
   return std::visit(cases, write.step);
 }
@@ -77,7 +77,7 @@ bool RecordStore::index(const SpaceRow& space) {
 
 SpaceInfo RecordStore::describe(const SpaceRow& space) const {
   const SpaceIndex& index = index_of(space);
-  return {space.name,          space.quota,        space.revision,    space.floor,
+  return {space.name,          space.quota,        space.revision,    space.shown_floor(),
           index.live().size(), index.live_bytes(), index.kept_bytes()};
 }
 
@@ -124,13 +124,28 @@ Result RecordStore::add_space(const Bytes& name, const SpaceQuota& quota, const 
   return Spaces{{describe(space)}};
 }
 
-Result RecordStore::change_space(const SpaceRow& space, const RecordWrite& write) {
+// The changes at the floor are gone, and etcd's watches begin at a revision, not after it. So a
+// watch from the revision of a read would otherwise be refused until the next commit.
+void RecordStore::rise_above_floor(const SpaceRow& space, nopaxos::ClusterVersion version,
+                                   DrawToken draw_token) {
+  if (version < nopaxos::kVersion5 || space.revision > space.shown_floor()) return;
+  spaces_.edit(space).revision = draw_token();
+}
+
+Result RecordStore::change_space(const SpaceRow& space, const RecordWrite& write,
+                                 const Leases& leases) {
   const SpaceIndex& index = index_of(space);
   undo_.note_space(space.name, &space);
   const auto invalid = [](ByteView why) { return Failed{Failed::Reason::kInvalid, Bytes(why)}; };
   if (const auto* compact = std::get_if<RecordWrite::Compact>(&write.step)) {
     if (compact->floor > space.revision) return above_revision(compact->floor, space.revision);
     spaces_.edit(space).floor = std::max(space.floor, compact->floor);
+    rise_above_floor(space, leases.version, leases.draw_token);
+  } else if (const auto* hide = std::get_if<RecordWrite::Hide>(&write.step)) {
+    if (hide->floor > space.revision) return above_revision(hide->floor, space.revision);
+    if (hide->floor <= space.shown_floor()) return history_gone(space);
+    spaces_.edit(space).hidden = hide->floor;
+    rise_above_floor(space, leases.version, leases.draw_token);
   } else if (const auto* set = std::get_if<RecordWrite::Set>(&write.step)) {
     if (set->bytes && *set->bytes / 2 < index.live_bytes()) {
       return invalid(fmt::format("the space's records take {} bytes; its quota must be twice that",

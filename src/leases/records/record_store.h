@@ -16,6 +16,7 @@
 #include "leases/records/part_table.h"
 #include "leases/records/space_index.h"
 #include "leases/records/undo_log.h"
+#include "protocol/cluster_config.h"
 
 namespace tidelock::leases {
 
@@ -30,6 +31,7 @@ class RecordStore {
     DrawToken draw_token;  // Called at most twice in a write.
     absl::FunctionRef<bool(const Condition&)> is_met;
     LeaseTime grants_from;  // Until then a holder from a lost history may still believe.
+    nopaxos::ClusterVersion version;
   };
 
   explicit RecordStore(const Now& now) : now_(now) {}
@@ -51,7 +53,8 @@ class RecordStore {
   // Fills an empty store with the records that another had at the end of `slot`, though later
   // writes may have been lost. All get `revision`, which must be above every earlier one, so stale
   // guards and watches fail. Every anchor ends, with its records.
-  void inherit(const RecordStore& lost, std::uint64_t slot, RecordRevision revision);
+  void inherit(const RecordStore& lost, std::uint64_t slot, RecordRevision revision,
+               nopaxos::ClusterVersion version, DrawToken draw_token);
   // These two are for a Tail. The first includes the parts that were removed after `slot`.
   [[nodiscard]] std::vector<RecordWrite> staged_parts(std::uint64_t slot) const;
   [[nodiscard]] std::vector<RecordWrite> as_commits() const;  // One for each permanent record.
@@ -93,7 +96,9 @@ class RecordStore {
 
   [[nodiscard]] std::optional<Failed> lack_of_room(ByteView name, std::uint64_t bytes) const;
   Result add_space(const Bytes& name, const SpaceQuota& quota, const Leases& leases);
-  Result change_space(const SpaceRow& space, const RecordWrite& write);
+  Result change_space(const SpaceRow& space, const RecordWrite& write, const Leases& leases);
+  void rise_above_floor(const SpaceRow& space, nopaxos::ClusterVersion version,
+                        DrawToken draw_token);
   Result stage(const SpaceRow& space, const RecordWrite::Stage& stage);
   [[nodiscard]] std::optional<CommitDeferred> deferral(const SpaceRow& space) const;
   Result finish(const SpaceRow& space, const RecordWrite::Finish& finish, const Leases& leases);
@@ -121,7 +126,10 @@ class RecordStore {
   void forget_oldest_change(const SpaceRow& space);
 
   [[nodiscard]] bool restore_shapes(wire::Cursor& in);
-  [[nodiscard]] bool restore(Position position, SpaceRow space);
+  [[nodiscard]] bool restore(Position position, const SavedHidingSpace& saved);
+  [[nodiscard]] bool restore(Position position, SavedSpace saved) {
+    return restore(position, SavedHidingSpace{std::move(saved), {}});
+  }
   [[nodiscard]] bool restore(Position position, const SavedVersion& saved);
   [[nodiscard]] bool restore(Position position, PartRow part) {
     return parts_.restore(position, std::move(part));

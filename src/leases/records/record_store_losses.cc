@@ -3,7 +3,8 @@
 
 namespace tidelock::leases {
 
-void RecordStore::inherit(const RecordStore& lost, std::uint64_t slot, RecordRevision revision) {
+void RecordStore::inherit(const RecordStore& lost, std::uint64_t slot, RecordRevision revision,
+                          nopaxos::ClusterVersion version, DrawToken draw_token) {
   UndoLog::Past past = lost.undo_.past(slot);
   past.spaces.insert(lost.by_name_.begin(), lost.by_name_.end());  // Those that are unchanged.
   for (const auto& [name, old] : past.spaces) {
@@ -11,6 +12,7 @@ void RecordStore::inherit(const RecordStore& lost, std::uint64_t slot, RecordRev
     const SpaceRow& space = spaces_.add({old->name, old->quota, revision, revision});
     const Position position = spaces_.position_of(space);
     index(space);
+    rise_above_floor(space, version, draw_token);
     const auto add = [&](ByteView key, const Version& row) {
       if (row.anchor != AnchorId{}) return;
       add_version(index_at(position).enter(key),

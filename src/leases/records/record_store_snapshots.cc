@@ -53,7 +53,8 @@ bool RecordStore::restore(wire::Cursor& in) {
     wire::get(in, row);
     return in.ok() && restore(position, std::move(row));
   };
-  if (kind == StoreRow::kSpace) return read(SpaceRow{});
+  if (kind == StoreRow::kSpace) return read(SavedSpace{});
+  if (kind == StoreRow::kHidingSpace) return read(SavedHidingSpace{});
   if (kind == StoreRow::kAnchor) return read(AnchorRow{});
   return kind == StoreRow::kVersion ? read(SavedVersion{}) : read(PartRow{});
 }
@@ -71,9 +72,12 @@ bool RecordStore::restore_shapes(wire::Cursor& in) {
          anchors_.begin_restore(shapes[3], kMostRows);
 }
 
-bool RecordStore::restore(Position position, SpaceRow space) {
+bool RecordStore::restore(Position position, const SavedHidingSpace& saved) {
+  const auto& [name, quota, revision, floor, paid_until, removed] = saved.space;
+  SpaceRow space{name, quota, revision, floor, paid_until, removed, saved.hidden};
   if (find_problem_in(RecordWrite{space.name, RecordWrite::Add{space.quota}}) ||
-      space.floor > space.revision || space.paid_until >= LeaseTime(Duration(kImplausible))) {
+      space.shown_floor() > space.revision ||
+      space.paid_until >= LeaseTime(Duration(kImplausible))) {
     return false;
   }
   const SpaceRow* row = spaces_.restore(position, std::move(space));

@@ -2,6 +2,7 @@
 // its Position and its fields.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -19,7 +20,8 @@ enum class StoreRow : std::uint8_t {
   kVersion,
   kPart,
   kAnchor,
-  kLast = kAnchor
+  kHidingSpace,  // From cluster version 5: a kSpace, and its `hidden`.
+  kLast = kHidingSpace
 };
 
 struct StoreHeader {
@@ -28,14 +30,33 @@ struct StoreHeader {
 };
 
 struct SpaceRow {
+  Bytes name;
+  SpaceQuota quota;
+  RecordRevision revision;
+  RecordRevision floor;     // Of the history that it keeps.
+  LeaseTime paid_until;     // When its rate will have paid for all its commits.
+  bool removed = false;     // It stays until its history has been freed.
+  RecordRevision hidden{};  // See RecordWrite::Hide.
+
+  [[nodiscard]] RecordRevision shown_floor() const { return std::max(floor, hidden); }
+};
+
+struct SavedSpace {
   static constexpr StoreRow kStoreRow = StoreRow::kSpace;
 
   Bytes name;
   SpaceQuota quota;
   RecordRevision revision;
   RecordRevision floor;
-  LeaseTime paid_until;  // When its rate will have paid for all its commits.
-  bool removed = false;  // It stays until its history has been freed.
+  LeaseTime paid_until;
+  bool removed = false;
+};
+
+struct SavedHidingSpace {
+  static constexpr StoreRow kStoreRow = StoreRow::kHidingSpace;
+
+  SavedSpace space;
+  RecordRevision hidden;
 };
 
 // What one put or deletion made of one key.
@@ -100,6 +121,7 @@ void save(Bytes& out, Position position, const Row& row) {
   wire::put(pen, row);
 }
 
+void save(Bytes& out, Position position, const SpaceRow& row);
 void save(Bytes& out, Position position, const Version& row);
 
 }  // namespace tidelock::leases

@@ -66,9 +66,8 @@ bool SpaceIndex::add(const Version& row) {
          history_.try_emplace(history_.end(), {row.revision, row.place}, &row)->second == &row;
 }
 
-bool SpaceIndex::finish_restore() {
-  return std::ranges::all_of(std::exchange(unsorted_, {}), &RecordKey::sort) &&
-         anchors_.finish_restore();
+bool SpaceIndex::sort_versions() {
+  return std::ranges::all_of(std::exchange(unsorted_, {}), &RecordKey::sort);
 }
 
 const Version* SpaceIndex::forget_oldest_change(absl::FunctionRef<void(const Version&)> free) {

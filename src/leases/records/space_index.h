@@ -25,7 +25,8 @@ class SpaceIndex {
   // False if another row has its place in the history. Then only dismantle() may follow.
   [[nodiscard]] bool add(const Version& row);
   // After rows have come in any order. False if two have the same key and revision.
-  [[nodiscard]] bool finish_restore();
+  [[nodiscard]] bool sort_versions();
+  [[nodiscard]] bool finish_restore() { return sort_versions() && anchors_.finish_restore(); }
   // Takes the oldest change out of the history, and gives `free` the versions that it has replaced,
   // and itself if it is a deletion. Otherwise it stays a version, and is returned.
   const Version* forget_oldest_change(absl::FunctionRef<void(const Version&)> free);
@@ -58,7 +59,7 @@ class SpaceIndex {
   Live live_;
   History history_;
   AnchorIndex anchors_;
-  absl::btree_set<RecordKey*> unsorted_;  // Only during a restore. Its order means nothing.
+  absl::btree_set<RecordKey*> unsorted_;  // Until sort_versions(). Its order means nothing.
   std::uint64_t live_bytes_ = 0;
   std::uint64_t kept_bytes_ = 0;
   RecordRevision highest_added_;

@@ -9,6 +9,7 @@
 //   kChange   a Change; in the order of their revisions
 //   kBound    the number of a run of claims, and its LeaseTime in ExpiryIndex; all, in order
 //   kEndedTtl Registrar::ended_ttl(), unless that is zero
+//   kAnchorWait      a space's name and a LeaseTime, for each of AnchorWaits; from version 5 on
 //   kReceiptShapes   the TableShapes of the next two, before those; only if there was a receipt
 //   kReceipt         a Position and a PlainReceipt
 //   kWaitsReceipt    a Position and a Receipt that has a wait; only from cluster version 3 on
@@ -17,6 +18,7 @@
 //   kGroup           a Position and a SeatGroup
 //   kChangeRecord    a ChangeRecord; after every kChange, which are those made at version 1
 //   kExplainedChange an ExplainedChange, among those; only from cluster version 4 on
+//   kRevokedEnd      a RevokedEnd, among those; only from cluster version 5 on
 //   kHistoryMarks    History::marks(), unless there is none
 //   kClaimFrom       as kClaim, with a SavedProvenance after the Position
 //   kClientFrom      as kClient, with its host and whether it is a guest after the Position
@@ -67,7 +69,9 @@ enum class RecordKind : std::uint8_t {
   kLane,
   kRecordStore,
   kExplainedChange,
-  kLast = kExplainedChange
+  kRevokedEnd,
+  kAnchorWait,
+  kLast = kAnchorWait
 };
 
 // No real count or time comes near this, and below it none can overflow.

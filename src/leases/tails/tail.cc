@@ -4,6 +4,7 @@
 
 #include "leases/admission/validation.h"
 #include "leases/logged_limits.h"
+#include "leases/operations/held.h"
 #include "leases/operations/relay.h"
 #include "wire/codec.h"
 
@@ -45,6 +46,21 @@ std::set<Bytes> changed_principals(std::span<const Tail> tails) {
     add_differing(tails.front().accounts, tail.accounts, principals);
   }
   return principals;
+}
+
+TailAnchors longest_anchors(std::span<const Tail> tails, const std::set<Bytes>& changed) {
+  std::map<Bytes, Millis> longest;
+  for (const Tail& tail : tails) {
+    for (const TailWrite& each : tail.records.all) {
+      const Bytes& space = each.write.space;
+      const auto* grant = std::get_if<RecordWrite::GrantAnchor>(&each.write.step);
+      if (grant != nullptr &&
+          may_have_been_allowed({space, each.by}, tails.front().accounts, changed)) {
+        longest[space] = std::max(longest[space], grant->ttl);
+      }
+    }
+  }
+  return {{longest.begin(), longest.end()}};
 }
 
 Limits lowest(Limits one, const Limits& other) {
@@ -89,11 +105,12 @@ void TailReader::read(const nopaxos::Request& request) {
     records_.all.push_back({*records, FoundIn::kLog, by, write->client, write->number,
                             condition != nullptr ? std::optional(*condition) : std::nullopt});
   } else if (const auto* administer = std::get_if<Administer>(&operation)) {
-    // The loss suspends every key again, so it does not matter whether one was confirmed.
-    const bool confirms = std::holds_alternative<Administer::ConfirmKey>(administer->change);
-    const bool touches_no_right = std::holds_alternative<Administer::RivalTime>(administer->change);
-    if (by == kOperator && !confirms && !touches_no_right)
+    if (by != kOperator || !may_outlive_a_loss(operation)) return;
+    if (const auto* rival = std::get_if<Administer::RivalTime>(&administer->change)) {
+      records_.rival_times.push_back({administer->principal, *rival->time});
+    } else {
       principals_.insert(administer->principal);
+    }
   }
 }
 
@@ -147,6 +164,8 @@ Holds holds_for(std::span<const Tail> tails, Serial serial) {
     }
   }
   for (const auto& [name, reason] : reasons) holds.cordons.push_back({name, reason});
+  if (holds.config.version >= nopaxos::kVersion5)
+    holds.anchors = longest_anchors(tails, principals);
   return holds;
 }
 
@@ -159,6 +178,29 @@ std::vector<DoubtedCommit> doubted_commits(std::span<const Tail> tails) {
     });
   }
   return join_commits(allowed);
+}
+
+std::vector<RecordWrite> doubted_space_changes(std::span<const Tail> tails) {
+  std::vector<RecordWrite> changes;
+  std::set<std::pair<ClientId, RequestNumber>> seen;
+  for (const Tail& tail : tails) {
+    for (const TailWrite& each : tail.records.all) {
+      if (each.by != kOperator || !each.write.manages_space()) continue;
+      if (seen.emplace(each.client, each.number).second) changes.push_back(each.write);
+    }
+  }
+  return changes;
+}
+
+std::vector<RivalTimeChange> doubted_rival_times(std::span<const Tail> tails) {
+  std::vector<RivalTimeChange> changes;
+  for (const Tail& tail : tails) {
+    for (const RivalTimeChange& change : tail.records.rival_times) {
+      std::erase(changes, change);
+      changes.push_back(change);
+    }
+  }
+  return changes;
 }
 
 }  // namespace tidelock::leases

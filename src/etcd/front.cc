@@ -121,6 +121,7 @@ Front::Front(const api::Setup& setup, const http::Listen& listen, const Options&
                                  options.max_connections, options.threads),
                              .max_body_bytes = kMostRequestBytes,
                              .speaks_grpc = true,
+                             .streams_may_stall = true,
                              // gRPC's clients use their other fronts until this one accepts them.
                              .holds_back = [this] { return core_->follower.is_starting(); },
                              .too_large = error::kTooLarge});

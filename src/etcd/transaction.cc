@@ -3,6 +3,7 @@
 #include "etcd/transaction.h"
 
 #include "etcd/evaluation.h"
+#include "etcd/guards.h"
 #include "etcd/txn_checks.h"
 
 namespace tidelock::etcd {
@@ -63,6 +64,7 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
 
   void commit(leases::Commit plan, bool is_fresh) {
     past_ = mirror_.pin();
+    make_guards_fit(plan, mirror_);
     auto send = [plan = std::move(plan), upload = cluster_.random()](auto port, const Bytes& space,
                                                                      Instant now, auto on_reply) {
       client::CommitRequest request{.space = space, .upload = {upload}};

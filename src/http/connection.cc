@@ -89,6 +89,8 @@ class Connection final : public Exchange,
 
   void begin_stream(Response start, Sent sent) override {
     if (stage_ != Stage::kHandling) return;
+    may_stall_ = around_.settings.streams_may_stall;
+    if (may_stall_) transport_.allow_stalls();
     const char* framing = is_chunked() ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n";
     send(head_of(start, /*keep_alive=*/false) + framing + framed(start.body), std::move(sent));
   }
@@ -120,6 +122,7 @@ class Connection final : public Exchange,
     if (stage_ < Stage::kHandling &&
         now < accepted_at_ + transport_.time_queued(now) + around_.settings.io_timeout)
       return;
+    if (stage_ == Stage::kAnswering && may_stall_ && !is_draining()) return;
     // A write can take long though its reader never pauses, since Linux wakes a writer only once a
     // third of the socket's buffer is free.
     if (stage_ == Stage::kAnswering &&
@@ -297,6 +300,7 @@ class Connection final : public Exchange,
   Instant accepted_at_ = net::now();
   Instant idle_since_;
   bool too_slow_ = false;
+  bool may_stall_ = false;
   std::optional<Budget::Place> large_body_;
   std::string peer_;
   std::string unsent_;

@@ -72,6 +72,7 @@ struct Settings {
       2min;                  // Between requests. Load balancers usually close theirs after 60 s.
   Headers headers;           // For every response.
   bool speaks_grpc = false;  // To a client that begins with the preface of HTTP/2.
+  bool streams_may_stall = false;  // Then their clients may stop reading for any time.
   // While this is true, new connections wait to be accepted. The first loop calls it.
   std::function<bool()> holds_back{};
   RpcStatus too_large;  // Ends a call that has a message of over `max_body_bytes`.

@@ -126,6 +126,11 @@ void Transport::write(asio::const_buffer all, Done done) {
   asio::async_write(socket(), all, std::move(done));
 }
 
+void Transport::allow_stalls() {
+  const int never = 0;
+  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &never, sizeof never);
+}
+
 Duration Transport::time_since_progress() {
   tcp_info info{};
   socklen_t size = sizeof info;

@@ -33,6 +33,9 @@ class Transport {
   // TLS records need not carry data, so the limits on a request do not bound them. This does.
   void allow_tls_bytes(std::size_t bytes);
 
+  // The kernel otherwise closes a connection whose peer has had no room for 8 s.
+  void allow_stalls();
+
   void read_some(asio::mutable_buffer into, Done done);
   void write(asio::const_buffer all, Done done);
   // How long ago the kernel last sent data, which it does only as the peer makes room.

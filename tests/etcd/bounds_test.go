@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 func nested(ops ...*pb.RequestOp) *pb.RequestOp {
@@ -26,6 +28,41 @@ func TestADeepTransactionGetsEtcdsAnswer(t *testing.T) {
 	}
 	for _, asJSON := range []bool{false, true} {
 		expect(t, "it succeeded", w.call(txn, op.GetRequestTxn(), asJSON)["succeeded"], true)
+	}
+}
+
+// Their guards alone are larger than a commit may be.
+func TestManyLongKeysCanBeCompared(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	stale := c.startFront()
+	client, other := connect(t, stale.url), connect(t, c.Etcd)
+	key := func(i int) string { return fmt.Sprintf("%600d", i) }
+	fill(ctx, client, 240, key, "old")
+	var compares []clientv3.Cmp
+	for i := range 120 {
+		compares = append(compares, clientv3.Compare(clientv3.Value(key(2*i)), "=", "old"))
+	}
+	swap := func() bool {
+		return must(client.Txn(ctx).If(compares...).Then(clientv3.OpPut("a", "")).Commit()).Succeeded
+	}
+	expect(t, "it succeeded", swap(), true)
+	heal := stale.cutOff(t)
+	must(other.Put(ctx, key(238), "new"))
+	soon(heal)
+	expect(t, "it succeeded after a change", swap(), false)
+}
+
+// The pause is the fault: it is longer than the server's and the kernel's usual patience.
+func TestAJSONWatcherMayStopReading(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	response := must(http.Post(c.Etcd+"/v3/watch", "", strings.NewReader(`{"create_request": {"key": "YQ=="}}`)))
+	defer response.Body.Close()
+	scanner := lines(response.Body)
+	scanner.Scan()
+	fill(ctx, connect(t, c.Etcd), 200, func(int) string { return "a" }, strings.Repeat("v", 60_000))
+	time.Sleep(10 * time.Second)
+	for events := 0; events < 200; events += strings.Count(scanner.Text(), `"kv"`) {
+		expect(t, "the stream went on", scanner.Scan(), true)
 	}
 }
 

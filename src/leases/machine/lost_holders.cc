@@ -37,7 +37,7 @@ Millis ttl_asked_by(const RecordWrite& write) {
       [](const W::GrantAnchor& grant) { return grant.ttl <= kLongestAnchorTtl ? grant.ttl : 0ms; },
       // The anchors that are renewed are in the state, or were granted after it.
       [](const OneOf<W::RenewAnchors, W::RevokeAnchor, W::Finish, W::Stage, W::Compact, W::Add,
-                     W::Set, W::Remove> auto&) { return 0ms; },
+                     W::Set, W::Remove, W::Hide> auto&) { return 0ms; },
   };
   return std::visit(asked, write.step);
 }

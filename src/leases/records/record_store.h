@@ -59,7 +59,6 @@ class RecordStore {
   [[nodiscard]] std::vector<RecordWrite> staged_parts(std::uint64_t slot) const;
   [[nodiscard]] std::vector<RecordWrite> as_commits() const;  // One for each permanent record.
   [[nodiscard]] std::size_t live_records() const;
-  [[nodiscard]] Millis longest_anchor_ttl() const;
 
   // A snapshot has save_shapes(), and then what Table says of the next three.
   void save_shapes(Bytes& out) const;

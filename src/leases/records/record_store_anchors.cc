@@ -88,11 +88,4 @@ void RecordStore::expire_anchors(std::size_t steps, DrawToken draw_token) {
   expiry_debt_ = static_cast<std::uint32_t>(spent - std::min(spent, steps));
 }
 
-Millis RecordStore::longest_anchor_ttl() const {
-  Millis longest{};
-  for (const auto& [deadline, position] : anchors_by_deadline_)
-    longest = std::max(longest, anchors_.known_at(position).ttl);
-  return longest;
-}
-
 }  // namespace tidelock::leases

@@ -220,8 +220,48 @@ TEST_F(SmallSpace, TheQuotaRaisesTheFloorAndTimeNeverDoes) {
   write({"s", RecordWrite::Compact{now.revision}});
   service.pass(kTick);
   EXPECT_EQ(info().kept_bytes, now.live_bytes);
-  EXPECT_THAT(write({"s", RecordWrite::Compact{now.revision.next()}}),
+  EXPECT_THAT(write({"s", RecordWrite::Compact{info().revision.next()}}),
               FailsAs(Reason::kInvalid, "above the space's"));
+}
+
+TEST_F(RecordStory, HiddenHistoryIsKeptOnlyForChangesThatNameTheirEnd) {
+  const Token first = put("k");
+  const Token second = put("k");
+  const Token third = put("k");
+  EXPECT_EQ(as<Spaces>(write({"s", RecordWrite::Hide{second}})).spaces.at(0).floor, second);
+  EXPECT_TRUE(is<HistoryGone>(write({"s", RecordWrite::Hide{second}})));
+  EXPECT_THAT(write({"s", RecordWrite::Hide{third.next()}}),
+              FailsAs(Reason::kInvalid, "above the space's"));
+  service.pass(kTick);
+
+  const std::uint64_t fingerprint = service.machine.fingerprint();
+  ASSERT_TRUE(restore_into(service.machine, snapshot_of(service.machine)));
+  EXPECT_EQ(service.machine.fingerprint(), fingerprint);
+  EXPECT_TRUE(is_gone_at(first) && is_gone_after(first) && !is_gone_at(second));
+  const RecordRead::Changes missed{{"", 0}, first, third};
+  EXPECT_EQ(records_in(page(missed).bytes).size(), 2);
+
+  write({"s", RecordWrite::Compact{second}});
+  EXPECT_TRUE(is<HistoryGone>(service.send(RecordRead{"s", missed})));
+}
+
+// Otherwise an etcd watch from the revision of a read would end as compacted.
+TEST(TheRevisionOfASpace, StaysAboveItsFloorFromVersion5) {
+  for (const nopaxos::ClusterVersion version : {nopaxos::kVersion4, nopaxos::kVersion5}) {
+    Service service({}, version);
+    User ada(service);
+    const auto info = [&] {
+      return as<Spaces>(service.send(RecordRead{"s", RecordRead::Describe{}})).spaces.at(0);
+    };
+    const std::uint64_t expected = version == nopaxos::kVersion5 ? 1 : 0;
+    ada.write(RecordWrite{"s", RecordWrite::Add{}});
+    ada.write(RecordWrite{"s", RecordWrite::Compact{info().revision}});
+    EXPECT_EQ(lead(info().revision, info().floor), expected);
+    ASSERT_TRUE(restore_into(
+        service.machine,
+        service.machine.successor_snapshot({.counts_from = 1'000'000}, LeaseMachine::Keys::kNew)));
+    EXPECT_EQ(lead(info().revision, info().floor), expected);
+  }
 }
 
 class SlowSpace : public RecordStory {
@@ -333,6 +373,7 @@ TEST_F(SmallSpace, RandomCommitsAgreeWithTheLedgerAndSurviveSnapshots) {
     commit(made);
     if (random() % 20 == 0) write({"s", RecordWrite::Stage{{random()}, 0, "never finished"}});
     if (random() % 50 == 0) write({"s", RecordWrite::Compact{info().revision}});
+    if (random() % 30 == 0) write({"s", RecordWrite::Hide{info().revision.previous()}});
     if (random() % 4 == 0) service.pass(kTick);
   };
   for (int round = 0; round < 100; ++round) {

@@ -8,7 +8,7 @@
 A job that was submitted in doubt has until `safe_until`, as in a pool of threads. A block that ends in peace sets the time to infinity.
 
 A worker cannot see a `shield` that a stalled loop has yet to note, or a renewal that is just arriving. So it only declines, and the loop then cancels the job or submits it again.
-Any other kind of executor may run on another machine, with another clock. It is refused unless each lease has a fence, or the job is under `outside()`. A subclass of either standard pool is treated as a pool of processes.
+Any other kind of executor may run on another machine, with another clock. It is refused unless the job is under `outside()`. A subclass of either standard pool is treated as a pool of processes.
 
 These were weighed, and only the last was built:
 
@@ -23,6 +23,39 @@ These were weighed, and only the last was built:
 A segment has 32,768 slots and lasts as long as its process. A slot carries a serial number, so a worker never mistakes a slot or a segment that has been reused.
 
 **Cost.** A worker attaches the segment once for the job and once for each block. A job that is submitted again loses its place in the queue, and fails if the pool has been shut down.
-A job that has begun is still not stopped. While the loop is stalled, a revocation stops new jobs a quarter of the TTL before `safe_until`, and not at once. A fence kills only the program, and not what a remote executor has accepted.
+While the loop is stalled, a revocation stops new jobs a quarter of the TTL before `safe_until`, and not at once.
 
 **Tests.** `test_pools.py`.
+
+## A job that had begun
+
+**Found by:** an independent review (K4). A job that was running at the doubt went on beside the next holder, in a pool of threads or of processes. So did one that a timeout had abandoned, once its block had kept the name until `safe_until`.
+And a fence admitted remote executors, though it kills only the program.
+
+**Cause.** The rule was checked once, when the job began. `concurrent.futures` cannot cancel a running job.
+
+**Fix.** The rule holds while the job runs: it is cancelled a sixteenth of the TTL before `safe_until`, and only what that cannot stop is killed.
+
+- In a worker process, a native thread follows the shared time (`job_guard.h`). It sends a signal, whose handler raises, and moves a kernel timer that kills the worker. It needs neither the interpreter's lock nor the program.
+- In a pool of threads, one thread of the program raises the exception in the job's thread (`_interruption.py`).
+- Each job has a permit for each block, so a block that ends in peace frees only the jobs that are still wanted.
+- A fence no longer admits an unknown executor.
+
+| option | why not |
+|---|---|
+| Cancel at the doubt, as for tasks. | A thread that polls `safe`, as the manual asked, would have its clean-up broken. An exception at any line is the last resort, so it comes last. |
+| Only kill the worker. | Each outage would break every pool. |
+| A Python thread in the worker moves the timer. | A healthy job in a long call that holds the interpreter's lock would be killed. |
+| No timer: the native thread kills. | After a pause of the whole group, the job and that thread race. |
+| Fence the program while a thread's job runs. | `getaddrinfo` is such a job, and hangs in just the outages that cause doubt. |
+
+The first design raised in the thread wherever it stood. But a thread mostly yields the interpreter's lock while it waits for another lock, and Python 3.11's `logging` takes its lock outside a `try`. So the exception waits while the innermost function is one that takes or releases a lock.
+
+**Cost.** A program that submits jobs in blocks has one more thread. A job in a worker process costs a thread and a timer. A worker that is paused for most of a TTL is killed though the lease is good, and so is one whose `shield` a stalled loop has not seen.
+
+**Tests.** `test_begun_jobs.py`.
+
+### Still open: a thread that no exception reaches
+
+A thread's job that swallows the exception, or stays in one call into C, goes on. Only the death of the program stops it, and a fence does that. The processes that a job has started go on too.
+`test_a_thread_that_swallows_its_cancellation_is_stopped` is expected to fail.

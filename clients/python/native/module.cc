@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "box.h"
+#include "job_guard.h"
 #include "records.h"
 #include "shared_words.h"
 #include "values.h"
@@ -457,7 +458,9 @@ constexpr const char* kAboutNow =
 std::array functions{PyMethodDef{"now", now, METH_NOARGS, kAboutNow},
                      PyMethodDef{"open", open, METH_VARARGS},
                      PyMethodDef{"new_segment", new_segment, METH_O},
-                     PyMethodDef{"read_pair", read_pair, METH_VARARGS},
+                     PyMethodDef{"read_time", read_time, METH_VARARGS},
+                     PyMethodDef{"call_guarded", call_guarded, METH_VARARGS},
+                     PyMethodDef{"raise_in_thread", raise_in_thread, METH_VARARGS},
                      PyMethodDef{"new_queue", new_queue, METH_NOARGS},
                      PyMethodDef{}};
 

@@ -6,8 +6,13 @@
 
 #include <sys/shm.h>
 
+#include <cerrno>
 #include <cstdint>
+#include <memory>
+#include <optional>
+#include <system_error>
 
+#include "base/time.h"
 #include "box.h"
 
 namespace tidelock::python {
@@ -30,23 +35,52 @@ inline PyObject* new_segment(PyObject*, PyObject* argument) {
                        PyMemoryView_FromMemory(static_cast<char*>(memory), size, PyBUF_WRITE));
 }
 
-// Gives the word at an index and the next one, which is read later.
-inline PyObject* read_pair(PyObject*, PyObject* arguments) {
+// Where a time is: its nanoseconds are in that word, and its owner's serial number in the next.
+struct Address {
   int segment = 0;
-  unsigned index = 0;
-  if (!parse(arguments, "iI", &segment, &index)) return nullptr;
-  const auto* words = static_cast<const long long*>(attach(segment, SHM_RDONLY));
-  if (words == nullptr) return PyErr_SetFromErrno(PyExc_OSError);
-  long long first = 0;
-  long long second = 0;
-  // The id may have passed to a smaller segment since its owner died.
-  if (shmid_ds status{}; ::shmctl(segment, IPC_STAT, &status) == 0 &&
-                         std::size_t{index} + 1 < status.shm_segsz / sizeof *words) {
-    first = __atomic_load_n(&words[index], __ATOMIC_SEQ_CST);
-    second = __atomic_load_n(&words[index + 1], __ATOMIC_SEQ_CST);
+  unsigned word = 0;
+  long long serial = 0;
+};
+
+// A time that another process sets. It stays readable though that process dies.
+class SharedTime {
+ public:
+  explicit SharedTime(const Address& address)
+      : address_(address),
+        words_(static_cast<const long long*>(attach(address.segment, SHM_RDONLY)), ::shmdt) {
+    if (!words_) throw std::system_error(errno, std::generic_category());
+    // The id may have passed to a smaller segment since its owner died.
+    if (shmid_ds status{}; ::shmctl(address.segment, IPC_STAT, &status) != 0 ||
+                           std::size_t{address.word} + 1 >= status.shm_segsz / sizeof(long long)) {
+      words_.reset();
+    }
   }
-  ::shmdt(words);
-  return Py_BuildValue("LL", first, second);
+
+  // Nothing once the time has been closed.
+  [[nodiscard]] std::optional<Instant> read() const {
+    if (!words_) return std::nullopt;
+    const long long* pair = words_.get() + address_.word;
+    const Instant time{Duration(__atomic_load_n(&pair[0], __ATOMIC_SEQ_CST))};
+    if (__atomic_load_n(&pair[1], __ATOMIC_SEQ_CST) != address_.serial) return std::nullopt;
+    return time;
+  }
+
+ private:
+  Address address_;
+  std::unique_ptr<const long long, int (*)(const void*)> words_;
+};
+
+// Gives the nanoseconds at an address, or None.
+inline PyObject* read_time(PyObject*, PyObject* arguments) try {
+  Address at;
+  if (!parse(arguments, "iIL", &at.segment, &at.word, &at.serial)) return nullptr;
+  if (const std::optional time = SharedTime(at).read()) {
+    return PyLong_FromLongLong(time->time_since_epoch().count());
+  }
+  Py_RETURN_NONE;
+} catch (const std::system_error& error) {
+  errno = error.code().value();
+  return PyErr_SetFromErrno(PyExc_OSError);
 }
 
 }  // namespace tidelock::python

@@ -12,7 +12,7 @@ import pytest
 from support import patient
 from test_fan_out import LONG, doubt, granted
 
-from tidelock import Client, errors, now
+from tidelock import Client, errors, now, outside
 
 
 @pytest.fixture
@@ -52,7 +52,8 @@ def test_doubt_cancels_no_call_of_a_blocking_client(name: str) -> None:
             with pytest.raises(errors.InDoubtError):
                 async with lease:
                     in_context = contextvars.copy_context().run  # As under `to_thread`.
-                    holders = asyncio.get_running_loop().run_in_executor(None, in_context, job)
+                    with outside():  # A job of the block would itself be cancelled.
+                        holders = asyncio.get_running_loop().run_in_executor(None, in_context, job)
                     await doubt(lease, ttl=0.001)
             await asyncio.sleep(0.01)
             ended.set()

@@ -148,20 +148,21 @@ class Remote(Executor):
         return future
 
 
-def test_an_unknown_executor_needs_a_fence_or_outside(name: str) -> None:
+def test_an_unknown_executor_needs_outside_since_no_fence_reaches_it(name: str) -> None:
     async def story() -> None:
         loop = asyncio.get_running_loop()
         async with AsyncClient(patient()) as client, await client.acquire(name, ttl=LONG) as lease:
             with pytest.raises(RuntimeError, match="a Remote might begin this job"):
                 await loop.run_in_executor(Remote(), began.append, "refused")
+            lease.fence()
+            with pytest.raises(RuntimeError, match="a Remote might begin this job"):
+                await loop.run_in_executor(Remote(), began.append, "fenced")
             with outside():
                 await loop.run_in_executor(Remote(), began.append, "outside")
-            lease.fence()
-            await loop.run_in_executor(Remote(), began.append, "fenced")
 
     began: list[str] = []
     asyncio.run(story())
-    assert began == ["outside", "fenced"]
+    assert began == ["outside"]
 
 
 def test_a_shared_time_leaves_nothing_behind() -> None:

@@ -46,7 +46,7 @@ class Holding:
     _ended_at = math.inf  # When the program stopped believing.
     _promised = -math.inf  # Its `safe_until` just before that.
     _handed_over = False  # It was detached, or its release or transfer has begun.
-    _detached = _in_block = _fenced = False
+    _detached = _in_block = False
     _disposed_of = False  # Its release has begun, or a successor has it or may yet get it.
 
     def __init__(self, session: Session, native: _native.Lease) -> None:
@@ -126,7 +126,6 @@ class Holding:
             with contextlib.suppress(errors.GoneError):
                 if (call := self._native.fence()).status():
                     raise _results.error(call)
-                self._fenced = True
                 return
         raise self._in_doubt()
 

@@ -10,6 +10,7 @@ from typing import TypeAlias, TypeVar
 from ._values import Condition, Handle
 
 _What = TypeVar("_What")
+_Address: TypeAlias = tuple[int, int, int]
 # It takes what to claim, and then the TTL, wait, limit, value, auto_renew and condition.
 _Claim: TypeAlias = Callable[[_What, float, float, int, bytes, bool, Condition | None], Call]
 _Actor: TypeAlias = tuple[str, str, float]
@@ -20,7 +21,14 @@ _Keys: TypeAlias = tuple[int, bytes, bytes]
 
 def now() -> float: ...
 def new_segment(size: int, /) -> tuple[int, memoryview]: ...
-def read_pair(segment: int, index: int, /) -> tuple[int, int]: ...
+def read_time(segment: int, word: int, serial: int, /) -> int | None: ...
+def call_guarded(
+    function: Callable[[], object],
+    terms: list[tuple[_Address, _Address, int, int]],
+    signal: int,
+    /,
+) -> object: ...
+def raise_in_thread(thread: int, exception: type[BaseException], /) -> None: ...
 def new_queue() -> Queue: ...
 def open(
     proxies: str,

@@ -18,8 +18,11 @@ class Address(NamedTuple):
 
     def read(self) -> float | None:
         """For any process. None once the time has been closed."""
-        nanoseconds, serial = _native.read_pair(self.segment, self.word)
-        return nanoseconds / 1e9 if serial == self.serial else None
+        nanoseconds = _native.read_time(*self)
+        return None if nanoseconds is None else nanoseconds / 1e9
+
+    def is_of_this_process(self) -> bool:
+        return any(each.id == self.segment and not each.fork.in_child for each in _segments)
 
 
 class _Segment:

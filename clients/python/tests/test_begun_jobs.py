@@ -1,0 +1,237 @@
+"""A job that a pool has begun is stopped before the next holder begins, and only then."""
+
+import asyncio
+import contextlib
+import ctypes
+import logging
+import multiprocessing
+import os
+import select
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from pathlib import Path
+from typing import Any
+
+import pytest
+from support import eventually, patient
+
+from tidelock import AsyncClient, Client, errors, now
+from tidelock._interruption import Interruption, interrupter
+
+LONG = 600
+TTL = 4
+
+
+@pytest.fixture
+def name(request: pytest.FixtureRequest) -> str:
+    return f"python/{request.node.name}"
+
+
+class OwnThreads(ThreadPoolExecutor):
+    pass
+
+
+@contextlib.contextmanager
+def pool_of(kind: str, folder: Path) -> Iterator[Executor]:
+    threads = {"threads": ThreadPoolExecutor, "subclass": OwnThreads}.get(kind)
+    with threads(1) if threads else ProcessPoolExecutor(1, multiprocessing.get_context(kind)) as it:
+        it.submit(eventually, folder.exists).result()
+        try:
+            yield it
+        finally:
+            (folder / "passed-on").touch()
+
+
+def work(folder: Path) -> str:
+    """It goes on until the name has passed on, and then does harm."""
+    (folder / "began").touch()
+    eventually((folder / "passed-on").exists)
+    (folder / "harm").touch()
+    return "done"
+
+
+def stubborn_work(folder: Path) -> None:
+    with contextlib.suppress(BaseException):
+        work(folder)
+    work(folder)
+
+
+def work_in_c(folder: Path) -> None:
+    """One call into C, which holds the interpreter's lock, waits for the FIFO's writer."""
+    libc = ctypes.PyDLL(None)
+    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    (folder / "began").touch()
+    libc.open(bytes(folder / "fifo"), os.O_RDONLY)
+
+
+def pass_on(name: str, folder: Path, pool: Executor) -> None:
+    """Returns once a rival has the name, and the pool's job has ended."""
+    with Client(patient()) as rival, rival.acquire(name, ttl=LONG, wait=60):
+        (folder / "passed-on").touch()
+        with contextlib.suppress(BrokenProcessPool):
+            pool.submit(int).result(60)
+
+
+async def revoke_under(
+    name: str,
+    folder: Path,
+    pool: Executor,
+    func: Callable[..., Any],
+    stalls: bool = False,
+    shields: bool = False,
+) -> asyncio.Future[Any]:
+    async with AsyncClient(patient()) as client:
+        with pytest.raises(errors.InDoubtError), Client(patient()) as operator:
+            async with await client.acquire(name, ttl=TTL, wait=60):
+                job = asyncio.get_running_loop().run_in_executor(pool, func, folder)
+                awaited = asyncio.shield(job) if shields else job
+                await asyncio.sleep(0)
+                eventually((folder / "began").exists)
+                operator.revoke(name)
+                if stalls:
+                    pass_on(name, folder, pool)
+                await awaited
+        await asyncio.to_thread(pass_on, name, folder, pool)
+        await asyncio.wait([job])
+        return job
+
+
+@pytest.mark.parametrize(
+    ("kind", "stalls"),
+    [("threads", False), ("threads", True), ("subclass", True), ("fork", False), ("spawn", True)],
+)
+def test_a_job_is_cancelled_before_the_next_holder_begins(
+    name: str, tmp_path: Path, kind: str, stalls: bool
+) -> None:
+    with pool_of(kind, tmp_path) as pool:
+        assert asyncio.run(revoke_under(name, tmp_path, pool, work, stalls)).cancelled()
+        assert pool.submit(int).result() == 0
+    assert not (tmp_path / "harm").exists()
+
+
+@pytest.mark.parametrize("kind", ["threads", "spawn"])
+def test_a_shielded_job_goes_on(name: str, tmp_path: Path, kind: str) -> None:
+    with pool_of(kind, tmp_path) as pool:
+        job = asyncio.run(revoke_under(name, tmp_path, pool, work, shields=True))
+    assert job.result() == "done"
+
+
+@pytest.mark.parametrize("func", [stubborn_work, work_in_c])
+def test_a_worker_that_no_cancellation_stops_is_killed(
+    name: str, tmp_path: Path, func: Callable[[Path], None]
+) -> None:
+    os.mkfifo(tmp_path / "fifo")
+    with pool_of("spawn", tmp_path) as pool:
+        try:
+            asyncio.run(revoke_under(name, tmp_path, pool, func))
+        finally:
+            os.close(os.open(tmp_path / "fifo", os.O_RDWR))
+        with pytest.raises(BrokenProcessPool):
+            pool.submit(int).result()
+    assert not (tmp_path / "harm").exists()
+
+
+@pytest.mark.xfail(reason="a known issue: nothing but a fence stops such a thread")
+def test_a_thread_that_swallows_its_cancellation_is_stopped(name: str, tmp_path: Path) -> None:
+    with pool_of("threads", tmp_path) as pool:
+        asyncio.run(revoke_under(name, tmp_path, pool, stubborn_work))
+    assert not (tmp_path / "harm").exists()
+
+
+@pytest.mark.parametrize("kind", ["threads", "spawn"])
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_block_that_ends_without_doubt_frees_only_the_jobs_that_are_still_wanted(
+    name: str, tmp_path: Path, kind: str, is_cancelled: bool
+) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            async with await client.acquire(name, ttl=TTL, wait=60):
+                job = asyncio.get_running_loop().run_in_executor(pool, work, tmp_path)
+                eventually((tmp_path / "began").exists)
+                if is_cancelled:  # As by a timeout.
+                    job.cancel()
+            await asyncio.to_thread(pass_on, name, tmp_path, pool)
+
+    with pool_of(kind, tmp_path) as pool:
+        asyncio.run(story())
+    assert (tmp_path / "harm").exists() != is_cancelled
+
+
+def hold_the_interpreter(seconds: int) -> int:
+    return int(ctypes.PyDLL(None).sleep(seconds))
+
+
+def test_a_job_may_outlast_any_one_renewal(name: str, tmp_path: Path) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client, await client.acquire(name, ttl=TTL, wait=60):
+            job = asyncio.get_running_loop().run_in_executor(pool, hold_the_interpreter, TTL + 1)
+            await asyncio.to_thread(time.sleep, TTL + 1)
+            assert await job == 0
+
+    with pool_of("spawn", tmp_path) as pool:
+        asyncio.run(story())
+
+
+PARENT = """
+import asyncio, concurrent.futures, os, pathlib, sys, tidelock
+from support import patient
+from test_begun_jobs import TTL, stubborn_work
+
+async def main(name, folder):
+    pool = concurrent.futures.ProcessPoolExecutor(1)
+    print(pool.submit(os.getpid).result(), flush=True)
+    async with await tidelock.AsyncClient(patient()).acquire(name, ttl=TTL, wait=60):
+        await asyncio.get_running_loop().run_in_executor(pool, stubborn_work, folder)
+
+asyncio.run(main(sys.argv[1], pathlib.Path(sys.argv[2])))
+"""
+
+
+@pytest.mark.parametrize("fate", ["killed", "stopped-with-its-worker"])
+def test_a_worker_is_dead_before_its_parents_lease_passes_on(
+    name: str, tmp_path: Path, fate: str
+) -> None:
+    command = [sys.executable, "-c", PARENT, name, str(tmp_path)]
+    with subprocess.Popen(
+        command, cwd=Path(__file__).parent, stdout=subprocess.PIPE, start_new_session=True
+    ) as parent:
+        try:
+            assert parent.stdout
+            worker = os.pidfd_open(int(parent.stdout.readline()))
+            eventually((tmp_path / "began").exists)
+            parent.kill() if fate == "killed" else os.killpg(parent.pid, signal.SIGSTOP)
+            with Client(patient()) as rival, rival.acquire(name, ttl=LONG, wait=60):
+                (tmp_path / "passed-on").touch()
+                os.killpg(parent.pid, signal.SIGCONT)
+                assert select.select([worker], [], [], 30)[0]
+            os.close(worker)
+        finally:
+            os.killpg(parent.pid, signal.SIGKILL)
+    assert not (tmp_path / "harm").exists()
+
+
+def test_a_cancelled_thread_leaves_no_lock_of_logging_taken() -> None:
+    def log_for_ever() -> None:
+        while True:
+            handler.handle(logging.makeLogRecord({}))
+
+    def contend() -> None:
+        while not done.is_set():
+            handler.handle(logging.makeLogRecord({}))
+
+    done = threading.Event()
+    with open(os.devnull, "w") as sink, ThreadPoolExecutor(1) as pool:
+        handler = logging.StreamHandler(sink)
+        (other := threading.Thread(target=contend, daemon=True)).start()
+        for _ in range(20):
+            with pytest.raises(Interruption):
+                pool.submit(interrupter().call, now, log_for_ever).result(60)
+        done.set()
+        other.join(30)
+        assert not other.is_alive()

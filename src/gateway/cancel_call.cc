@@ -1,6 +1,7 @@
 #include "client/handles.h"
 #include "gateway/calls.h"
 #include "gateway/responses.h"
+#include "leases/operations/failures.h"
 #include "leases/operations/relay.h"
 #include "net/clock.h"
 #include "wire/codec.h"
@@ -51,6 +52,12 @@ class CancelCall : public std::enable_shared_from_this<CancelCall> {
     const auto* recorded = std::get_if<leases::Recorded>(&answer);
     const auto result = recorded ? wire::decode<leases::Result>(recorded->result) : std::nullopt;
     if (!result) return refuse(unexpected_answer());
+    if (const auto* pause = std::get_if<leases::Failed>(&*result);
+        pause != nullptr && is_quarantined(*pause) && leases::wait_of(write_.operation) > 0ms) {
+      return refuse({kUnavailable,
+                     "the request may still be granted: below cluster version 5 it cannot be "
+                     "cancelled until the cluster grants; try again then"});
+    }
     idempotency_.derive_secrets(write_.operation, recorded->salt);
     const client::Handles won = client::handles_won(leases::widen(write_.operation), *result);
     if (won.empty() || won.front() == left) return finish();

@@ -6,6 +6,9 @@ info:
     Leases and locks with fencing tokens. Read a monotonic clock before you first send a request.
     A lease is safe until that reading plus `safe_for_ms`. Stop relying on a lease before you
     release or transfer it. docs/gateway.md is the manual.
+
+    In a query, write a space as `%20` and a plus as `%2B`. A bare `+` in a key of a record, a prefix
+    of one or a bound is refused.
 servers: [url: 'http://127.0.0.1:7481']
 security: [key: []]
 

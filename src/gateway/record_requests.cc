@@ -72,6 +72,14 @@ Commit single_write_in(Fields& in, bool puts) {
   return api::commit_of(Commit::Erase{KeyRange::only(key_in(in))}, options);
 }
 
+// Form encoders write a space as `+`, and others leave a plus as it is. Keys may have either.
+void refuse_ambiguous_keys(const http::Request& request) {
+  for (const char* name : {"key", "prefix", "from", "end", "after"}) {
+    if (!request.with_bare_plus.contains(name)) continue;
+    invalid("a + in {} could mean two keys; write a space as %20, and a plus as %2B", name);
+  }
+}
+
 void read_list_options(Fields& in, RecordReading& list) {
   list.query.revision = in.ordinal<leases::Token>("at").value_or(leases::Token{});
   list.query.enough_bytes = kEnoughListedBytes;
@@ -110,6 +118,7 @@ client::CommitRequest parse_commit(const http::Request& request) {
 RecordReading parse_record_read(const http::Exchange& exchange) {
   using enum RecordReading::Kind;
   const http::Request& request = exchange.request();
+  refuse_ambiguous_keys(request);
   Fields in = fields_of_get(request);
   RecordReading read{request.path == kGetRecord     ? kGet
                      : request.path == kListRecords ? kList

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -48,6 +49,8 @@ struct Request {
   std::string bearer;                             // Empty unless it has a bearer token.
   std::string body;
   std::string peer{};  // The IP address that it came from: 4 or 16 bytes, or none.
+  // The parameters whose values were sent with a `+`. It stays one, but may have meant a space.
+  std::set<std::string> with_bare_plus{};
 };
 
 struct Response {

@@ -77,9 +77,9 @@ std::optional<RequestReader::Fault> RequestReader::interpret_head() {
   }
   request_.path = url->path();
   for (const auto& parameter : url->encoded_params()) {
-    if (!parameter.key.empty()) {
-      request_.query.emplace(parameter.key.decode(), parameter.value.decode());
-    }
+    if (parameter.key.empty()) continue;
+    const auto added = request_.query.emplace(parameter.key.decode(), parameter.value.decode());
+    if (std::ranges::count(parameter.value, '+') > 0) request_.with_bare_plus.insert(added->first);
   }
   request_.bearer = bearer_in(header("Authorization").value_or(""));
   announced_ = content_length().value_or(0);

@@ -97,7 +97,8 @@ class Caller:
         if "post" in SPEC["paths"][path]:
             connection.request("POST", path, json.dumps(arguments), headers)
         else:
-            connection.request("GET", f"{path}?{urllib.parse.urlencode(arguments)}", None, headers)
+            query = urllib.parse.urlencode(arguments, quote_via=urllib.parse.quote)
+            connection.request("GET", f"{path}?{query}", None, headers)
         return connection
 
     def __call__(self, operation, key=None, /, **arguments):

@@ -98,7 +98,10 @@ Result ReceiptTable::run_once(PrincipalId owner, const Quota& quota, const Relay
 Result ReceiptTable::go_on(const Receipt& receipt, const Relay& relay, Execute execute) {
   const Result latest = wire::decode<Result>(receipt.result).value_or(NotExecuted{});
   const bool asks_anew = wait_of(relay.operation) > 0ms;
-  if (asks_anew && is_pause(latest)) return begin(receipt, relay, execute);
+  // A pause is not final, so a cancellation replaces it, as the next attempt would.
+  const bool cancels =
+      version_ >= nopaxos::kVersion5 && std::holds_alternative<Release>(relay.operation);
+  if ((asks_anew || cancels) && is_pause(latest)) return begin(receipt, relay, execute);
   if (std::holds_alternative<CommitDeferred>(latest)) return begin(receipt, relay, execute);
   if (const auto* queued = std::get_if<Queued>(&latest)) {
     const bool is_out_of_line = may_join_again(receipt, queued->waiter);

@@ -226,10 +226,14 @@ public final class Client {
       throw TokenOrder.refusal();
     }
     boolean isHeld = false;
+    boolean givesBack = Call.isReversible(path);
     try {
       isHeld = lease.start(call, autoRenew);
+    } catch (InterruptedException interrupt) {
+      givesBack |= path.equals("preempt"); // As its cancellation would have.
+      throw interrupt;
     } finally {
-      if (!isHeld && Call.isReversible(path)) {
+      if (!isHeld && givesBack) {
         gateway.sendUnawaited("release", Map.of("handle", grant.handle()));
       }
     }

@@ -58,6 +58,18 @@ public final class Space {
   }
 
   public Listing list(String prefix) throws TidelockException, InterruptedException {
+    for (Deadline end = Deadline.now().plus(gateway.retryFor);;) {
+      try {
+        return listOnce(prefix);
+      } catch (TidelockException failure) {
+        if (!failure.is("history_gone") || end.left().isNegative()) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private Listing listOnce(String prefix) throws TidelockException, InterruptedException {
     String first = query("list-records", "prefix", prefix);
     Page page = gateway.read(first, Page.class);
     List<Entry> records = new ArrayList<>(page.records());
@@ -71,14 +83,17 @@ public final class Space {
 
   /** Follows the commits under a prefix that come after this call. */
   public RecordWatch watch(String prefix) throws TidelockException, InterruptedException {
-    Events events = new Events(gateway, query("watch-records", "prefix", prefix), null);
-    events.next(); // The first is a progress event, with the newest revision.
-    return new RecordWatch(events);
+    return watch(prefix, 0);
   }
 
-  /** Follows the commits after a revision, such as that of a {@link Listing}. */
-  public RecordWatch watch(String prefix, long after) {
-    return new RecordWatch(new Events(gateway, query("watch-records", "prefix", prefix), after));
+  /** Follows the commits after a revision, such as that of a {@link Listing}. Zero means now. */
+  public RecordWatch watch(String prefix, long after)
+      throws TidelockException, InterruptedException {
+    Events events = new Events(gateway, query("watch-records", "prefix", prefix), after);
+    if (after == 0) {
+      events.next(); // The first is a progress event, with the newest revision.
+    }
+    return new RecordWatch(events);
   }
 
   private String query(String path, String parameter, String text) {

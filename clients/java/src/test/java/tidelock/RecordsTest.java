@@ -95,6 +95,14 @@ public final class RecordsTest {
   }
 
   @Test
+  public void aWatchAfterZeroBeginsBeforeItReturns() throws Exception {
+    try (RecordWatch watch = space.watch("zero/", 0)) {
+      long revision = space.put("zero/k", "first");
+      assertEquals(revision, watch.next().revision());
+    }
+  }
+
+  @Test
   public void aWriteOfAViewNeedsItsLease() throws Exception {
     Lease term = client.acquire("records/leader", LONG);
     Space led = client.ifHeld(new Condition("records/leader", term.token())).space("java");

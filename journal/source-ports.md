@@ -12,3 +12,5 @@ A client that follows routes reaches the frontends directly, and never probes.
 A frontend that is out of service answers hellos but not calls. Probing from the client's own port too would tell that from a dead backend, but would then keep the client there.
 So the client moves in that case as well, and each move delays the next by 150 ms more, which bounds the handshakes when every frontend is out of service.
 The cost of that for a large fleet behind a balancer was not measured.
+
+The spare ports are [few](bugs/probes-used-up-a-nats-ports.md), and a reply [leaves from the port that was asked](bugs/one-live-address-was-not-enough.md).

@@ -45,3 +45,16 @@ func TestANewClientKnowsWhatItsSiblingsHaveLearned(t *testing.T) {
 		return hasAddress(second.dispatcher.frontends.inherited, netip.MustParseAddrPort(patient(t).Sequencers[1]))
 	})
 }
+
+func TestAClientThatHasNeverCalledKnowsWhatItsSiblingsLearnLater(t *testing.T) {
+	config := patient(t)
+	config.Sequencers = config.Sequencers[:1]
+	idle, busy := connect(t, config), connect(t, config)
+	eventually(t, func() (knows bool) {
+		must(busy.Get(ctx, t.Name()))
+		idle.session.do(func() {
+			knows = hasAddress(idle.session.dispatcher.frontends.order, netip.MustParseAddrPort(patient(t).Sequencers[1]))
+		})
+		return knows
+	})
+}

@@ -3,6 +3,7 @@ package tidelock
 import (
 	"context"
 	"net"
+	"net/netip"
 	"time"
 
 	"tidelock/internal/seal"
@@ -20,12 +21,14 @@ const (
 type connection struct {
 	config   Config
 	resolver *resolver
+	siblings *siblings
 	closed   chan struct{}
 
 	loop // It guards the rest.
 	sourcePort
 	channel      *seal.Channel
 	dispatcher   *dispatcher
+	takenUp      *[]netip.AddrPort // Of what the siblings have learned.
 	waiters      map[Token]*waiterSeat
 	gangOffers   map[Token]chan struct{} // By the token of a waiting gang's lease.
 	holders      map[Token]*upkeep
@@ -65,9 +68,10 @@ func dial(config Config) (*connection, error) {
 	}
 	frontends := newFrontendList(knownFrontends{}, uint64(randomOpaque()))
 	frontends.zone = config.zone()
-	frontends.inherited = learnedBySiblings(config)
 	c.dispatcher = newDispatcher(frontends, c.sendDatagram, c.onNotice)
 	c.dispatcher.isNewcomer = true
+	c.siblings = joinSiblings(config)
+	c.shareFrontends()
 	return c, nil
 }
 
@@ -77,14 +81,13 @@ func (c *connection) open() {
 	c.resolver.rests = c.isRouted
 	c.resolver.start(c.closed, func(known knownFrontends) { c.do(func() { c.setKnown(known) }) })
 	go c.keepReceiving(c.socket)
-	openConnections.Store(c, nil)
 }
 
 func (c *connection) close() {
-	openConnections.Delete(c)
+	c.siblings.leave()
 	close(c.closed)
 	c.stopped = true
-	c.stopProbing()
+	c.spares.close()
 	c.socket.Close()
 }
 

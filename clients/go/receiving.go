@@ -29,7 +29,7 @@ func (c *connection) receive(socket *net.UDPConn, from netip.AddrPort, datagram 
 	c.lock()
 	defer c.unlock()
 	if socket != c.socket || c.stopped {
-		c.spareAnswered = c.spareAnswered || socket == c.spare
+		c.spares.noteDatagram(socket)
 		return
 	}
 	c.stopProbing()
@@ -48,6 +48,7 @@ func (c *connection) receive(socket *net.UDPConn, from netip.AddrPort, datagram 
 	wantedHello := c.channel.WantsHello()
 	if messages := c.channel.Open(datagram); messages != nil {
 		c.moves, c.heardAt = 0, now
+		c.spares.close()
 		c.dispatcher.receive(messages, source, now)
 	} else if wantedHello && !c.channel.WantsHello() {
 		c.dispatcher.startOverAt(longAgo)

@@ -9,6 +9,7 @@ import (
 
 const (
 	longestCommitBackoff = 200 * time.Millisecond
+	mostCommitParts      = mostCommitBytes/mostCommitPart + 1
 	mostNameBytes        = 255
 )
 
@@ -21,16 +22,24 @@ func (s Space) Commit(ctx context.Context, commit Commit) (Committed, error) {
 	}
 	parts, finish := split(encoded, mostCommitPart-least(len(s.condition.Name), mostNameBytes))
 	session, began := s.client.session, Now()
+	mayHoldParts := false // At the service.
+	defer func() {
+		if mayHoldParts {
+			s.discardParts(finish)
+		}
+	}()
 	for lacksParts := true; ; {
 		if lacksParts {
+			mayHoldParts = ctx.Err() == nil
 			if err := s.stage(ctx, finish.Upload, parts); err != nil {
 				return Committed{}, err
 			}
 		}
 		answer, err := s.client.If(s.condition).write(ctx, recordWrite{s.name, finish})
 		deferred, isDeferred := answer.(commitDeferred)
-		if !isDeferred {
+		if mayHoldParts = !deferred.LacksParts; !isDeferred {
 			done, err := expect[committed](answer, err)
+			mayHoldParts = err != nil && !errors.Is(err, ErrConflict)
 			return Committed{done.Revision, done.Deleted}, err
 		}
 		// The pause grows with the wait, or a crowd that is over the rate would fill the log.
@@ -46,6 +55,15 @@ func (s Space) Commit(ctx context.Context, commit Commit) (Committed, error) {
 			return Committed{}, session.silence(ctx, ErrNotExecuted)
 		}
 	}
+}
+
+// discardParts sends a Finish that names a part too many. That cannot commit, and frees the others.
+func (s Space) discardParts(finish finishCommit) {
+	if finish.Parts == 0 || finish.Parts == mostCommitParts { // The latter lapse.
+		return
+	}
+	finish.Parts, finish.Rest = finish.Parts+1, ""
+	go s.client.session.run(context.Background(), newWrite(recordWrite{s.name, finish}))
 }
 
 func (c Commit) encoded() string {

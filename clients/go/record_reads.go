@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const mostSlicesOut = 80 // Of one call. The largest record has fewer.
+
 // List reads the records of a range, all as of one revision.
 func (s Space) List(ctx context.Context, keys Keys, options ListOptions) (Records, error) {
 	for giveUpAt := Now().Add(s.client.session.config.RetryFor); ; {
@@ -129,19 +131,23 @@ func (q recordChanges) slice(at Token, offset uint32) recordQuery {
 	return q
 }
 
-// readPage reads the first slice, and then all the others at once. The page may have records beyond keys.
+// readPage reads the first slice, and then the others, many at once. The page may have records beyond keys.
 func (s Space) readPage(ctx context.Context, keys Keys, query slicedQuery) (page recordPage, err error) {
 	if err = keys.check(); err != nil {
 		return page, err
 	}
 	page.recordSlice, err = expect[recordSlice](s.client.session.read(ctx, recordRead{s.name, query}))
-	var others []*task
-	for offset := uint32(sliceBytes); offset < page.Size; offset += sliceBytes {
-		others = append(others, newRead(recordRead{s.name, query.slice(page.At, offset)}))
-	}
 	var slices []recordSlice
-	if err == nil {
-		slices, err = runAll[recordSlice](ctx, s.client.session, others)
+	for offset := uint32(sliceBytes); err == nil && offset < page.Size; {
+		var others []*task
+		for ; offset < page.Size && len(others) < mostSlicesOut; offset += sliceBytes {
+			other := newRead(recordRead{s.name, query.slice(page.At, offset)})
+			other.isLaterSlice = true
+			others = append(others, other)
+		}
+		var more []recordSlice
+		more, err = runAll[recordSlice](ctx, s.client.session, others)
+		slices = append(slices, more...)
 	}
 	if errors.Is(err, ErrHistoryGone) {
 		err = &Error{Code: ErrHistoryGone,

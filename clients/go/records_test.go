@@ -212,3 +212,26 @@ func TestACommitWaitsForItsSpacesRateWhileItMayRetry(t *testing.T) {
 	failsAs(t, errOf(space.Put(ctx, "late", "v")), ErrFull)
 	equal(t, must(space.Get(ctx, "late")).Exists(), false)
 }
+
+func TestTheSlicesOfLargeGetsDoNotFillTheQueue(t *testing.T) {
+	space := newSpace(t, connect(t, patient(t)))
+	must(space.Commit(ctx, Commit{Puts: []Put{{Key: "k", Value: strings.Repeat("v", 65536)}}}))
+	must(0, allAtOnce(400, func(int) error {
+		_, err := space.Get(ctx, "k")
+		return err
+	}))
+}
+
+// The room for parts takes 12 such commits. Parts that stayed would lapse only after 10 s.
+func TestACommitThatGivesUpOverTheRateFreesItsParts(t *testing.T) {
+	space := newSpace(t, connect(t, patient(t)), "--max-bytes", "2097152", "--rate", "1")
+	large := Commit{Puts: []Put{{Key: "k", Value: strings.Repeat("v", 65536)}}}
+	must(space.Commit(ctx, large)) // The space is now over its rate for a minute.
+	config := patient(t)
+	config.RetryFor = 8 * time.Second
+	hasty := connect(t, config).Space(space.name)
+	for count := 0; count < 20; count++ {
+		_, err := hasty.Commit(ctx, large)
+		equal(t, errors.Is(err, ErrFull), true)
+	}
+}

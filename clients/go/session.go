@@ -97,6 +97,10 @@ func (s *session) awaitReply(ctx context.Context, t *task) (result, Instant, err
 	case <-ctx.Done():
 		s.do(func() { s.abandon(t) })
 	}
+	if t.reply.metFullQueue && t.reply.silence == ErrNotExecuted {
+		return nil, 0, &Error{Code: ErrNotExecuted, Message: fmt.Sprintf(
+			"nothing was done: this client has %d calls queued already; begin fewer at once", maxQueued)}
+	}
 	if t.reply.silence != "" {
 		return nil, 0, s.silence(ctx, t.reply.silence)
 	}
@@ -154,7 +158,9 @@ func (s *session) enter(t *task) {
 
 func (s *session) enterWindow(t *task) (entered bool) {
 	if s.stopped || !s.window.enter(t) {
-		s.end(t, t.silent())
+		refusal := t.silent()
+		refusal.metFullQueue = !s.stopped
+		s.end(t, refusal)
 		return false
 	}
 	s.setStage(t, stageWaiting)
@@ -175,6 +181,7 @@ func (s *session) setTimer(t *task) { s.timers.set(&t.timer, least(t.expiresAt, 
 
 // advance ends each event.
 func (s *session) advance() Instant {
+	s.shareFrontends()
 	s.giveUpIfRejected()
 	stepAt := s.window.stepForward(s.dispatcher.crowded, s.now, s.config.RetryFor)
 	s.letOut()

@@ -1,26 +1,54 @@
 package tidelock
 
 import (
+	"fmt"
 	"net/netip"
-	"reflect"
 	"sync"
+	"sync/atomic"
 )
 
-// openConnections has each open *connection of this process as a key.
-var openConnections sync.Map
+// The siblings are the open connections of this process that have the same configured frontends. Those may all
+// be replaced, so each sibling also tries the ones that the cluster has last named to any of them.
+type siblings struct {
+	key     string
+	count   int // families guards it.
+	learned atomic.Pointer[[]netip.AddrPort]
+}
 
-// learnedBySiblings gives the frontends that the cluster has named to another client with the same
-// configured ones. Those may all have been replaced.
-func learnedBySiblings(config Config) (learned []netip.AddrPort) {
-	openConnections.Range(func(key, _ any) bool {
-		other := key.(*connection)
-		if reflect.DeepEqual(other.config.Proxies, config.Proxies) && reflect.DeepEqual(other.config.Sequencers, config.Sequencers) {
-			other.mu.Lock()
-			defer other.mu.Unlock()
-			l := &other.dispatcher.frontends
-			learned = joined(joined(l.route, l.fallbacks.Sequencers), l.fallbacks.Proxies)
-		}
-		return len(learned) == 0
-	})
-	return learned
+var families = struct {
+	sync.Mutex
+	byKey map[string]*siblings
+}{byKey: map[string]*siblings{}}
+
+func joinSiblings(config Config) *siblings {
+	families.Lock()
+	defer families.Unlock()
+	key := fmt.Sprint(config.Proxies, config.Sequencers)
+	if families.byKey[key] == nil {
+		families.byKey[key] = &siblings{key: key}
+	}
+	families.byKey[key].count++
+	return families.byKey[key]
+}
+
+func (s *siblings) leave() {
+	families.Lock()
+	defer families.Unlock()
+	if s.count--; s.count == 0 {
+		delete(families.byKey, s.key)
+	}
+}
+
+// shareFrontends passes on what this connection has learned, and takes up what its siblings have.
+func (c *connection) shareFrontends() {
+	l := &c.dispatcher.frontends
+	if l.hasNews {
+		news := joined(joined(l.route, l.fallbacks.Sequencers), l.fallbacks.Proxies)
+		l.hasNews = false
+		c.siblings.learned.Store(&news)
+	}
+	if learned := c.siblings.learned.Load(); learned != c.takenUp {
+		c.takenUp, l.inherited = learned, *learned
+		c.dispatcher.setKnown(l.known)
+	}
 }

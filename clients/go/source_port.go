@@ -19,10 +19,10 @@ var errFull = errors.New("the socket's buffer is full")
 // probes from a spare port, and moves there if only that one is answered. Every second probe goes to the
 // addresses of the other family, if there are any. See "Source ports" in docs/internals/protocol.md.
 type sourcePort struct {
-	socket, spare *net.UDPConn
-	spareAnswered bool
-	probeAt       Instant // Never while no datagram awaits an answer.
-	moves         int     // Since the last messages. Each costs a handshake, so each delays the next.
+	socket  *net.UDPConn
+	spares  sparePorts
+	probeAt Instant // Never while no datagram awaits an answer.
+	moves   int     // Since the last messages. Each costs a handshake, so each delays the next.
 
 	known             knownFrontends // Of both families.
 	usesIPv6          bool
@@ -72,10 +72,10 @@ func (p *sourcePort) describeRefusal() string {
 
 // seekWorkingPort comes before each send, unless the frontends are reached directly. The caller holds mu.
 func (c *connection) seekWorkingPort(to netip.AddrPort, now Instant) {
-	if c.spareAnswered {
-		c.socket, c.spare = c.spare, c.socket
+	if spare := c.spares.answered(); spare != nil {
+		c.socket, spare.socket = spare.socket, c.socket
 		c.moves++
-		if c.probesOtherFamily {
+		if spare.targets[0].Addr().Is6() != c.usesIPv6 {
 			c.usesIPv6 = !c.usesIPv6
 			c.setKnown(c.known)
 		}
@@ -87,20 +87,13 @@ func (c *connection) seekWorkingPort(to netip.AddrPort, now Instant) {
 	if now < c.probeAt || isClosed(c.closed) {
 		return
 	}
-	c.stopProbing()
 	c.probeAt = now.Add(probeInterval)
-	if spare, err := net.ListenUDP("udp", nil); err == nil { // Otherwise the present port may yet work.
-		c.spare = spare
-		go c.keepReceiving(spare)
-		other := c.known.ofFamily(!c.usesIPv6)
-		targets := append(other.proxies, other.sequencers...)
-		if c.probesOtherFamily = !c.probesOtherFamily && len(targets) > 0; !c.probesOtherFamily {
-			targets = []netip.AddrPort{to}
-		}
-		for _, target := range targets {
-			_ = writeUnlessFull(spare, c.channel.Probe(), target)
-		}
+	other := c.known.ofFamily(!c.usesIPv6)
+	targets := append(other.proxies, other.sequencers...)
+	if c.probesOtherFamily = !c.probesOtherFamily && len(targets) > 0; !c.probesOtherFamily {
+		targets = []netip.AddrPort{to}
 	}
+	c.spares.probe(targets, c.channel.Probe(), now, c.keepReceiving)
 }
 
 // write never waits. Datagrams for a dead machine on our subnet wait 3 s for ARP in their socket's buffer,
@@ -122,8 +115,6 @@ func (c *connection) write(datagram []byte, to netip.AddrPort) {
 }
 
 func (p *sourcePort) stopProbing() {
-	if p.spare != nil {
-		p.spare.Close()
-	}
-	p.spare, p.spareAnswered, p.probeAt = nil, false, never
+	p.spares.ignoreAnswers()
+	p.probeAt = never
 }

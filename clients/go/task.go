@@ -5,6 +5,8 @@ import linked "container/list"
 // A task is one read or write, from when it is asked for until nothing more is sent for it.
 // Its session's loop guards it.
 type task struct {
+	isLaterSlice bool // Its call has been admitted, so no full queue refuses it.
+
 	op          operation // Nil for a read.
 	body        []byte    // The encoded operation, or read.
 	work        int64
@@ -83,6 +85,8 @@ type reply struct {
 	firstSent Instant // What local validity counts from.
 	err       error
 	silence   Code // ErrNotExecuted or ErrUnknown.
+
+	metFullQueue bool // That is why it was not sent.
 }
 
 func newRead(r request) *task {
@@ -108,11 +112,11 @@ func (t *task) isUpkeep() bool {
 	return false
 }
 
-// isLaterPart is true of a commit's parts after the first.
+// isLaterPart is true of a commit's parts, and a page's slices, after the first.
 func (t *task) isLaterPart() bool {
 	write, _ := t.op.(recordWrite)
 	part, _ := write.Step.(stagePart)
-	return part.Index > 0
+	return part.Index > 0 || t.isLaterSlice
 }
 
 // presentsTicket is true of an adopter's poll.

@@ -37,7 +37,7 @@ type window struct {
 	batch      linked.List     // The ordinary tasks that are out.
 	taken      int             // Waiters.
 	out        [departures]int // A promoted task stays in its batch, or an outage would draw the whole backlog out.
-	laterParts int             // Those of commits that wait. A commit counts as one task.
+	laterParts int             // Those that wait. A commit counts as one task, and a page's slices as none.
 	upkeepWent bool            // It was the last ordinary task to leave.
 	work       int64           // Of the latest batch, unless that has ended with none waiting.
 	stepAt     Instant         // These two are for stale tasks.
@@ -105,7 +105,7 @@ func (w *window) enter(t *task) bool {
 		waiting = w.upkeep.Len()
 	}
 	switch {
-	case waiting >= maxQueued && !t.releases() && t.safeUntil == never && !presentsTicket(t.op):
+	case waiting >= maxQueued && !t.isLaterSlice && !t.releases() && t.safeUntil == never && !presentsTicket(t.op):
 		return false
 	case t.urgent:
 		w.urgent.add(t)

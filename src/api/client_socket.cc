@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -43,7 +42,8 @@ bool ClientSocket::poll() {
   // The socket was opened before the names showed which family they have.
   if (!destinations_.empty() && addresses_of_family(is_ipv6_).empty()) {
     try {
-      move_to(net::UdpSocket(net::wildcard_for(destinations_)));
+      spares_.close();
+      on_move(std::exchange(socket_, net::UdpSocket(net::wildcard_for(destinations_))).fd());
     } catch (const Error&) {
       destinations_ = before;  // This machine cannot reach the new ones.
     }
@@ -51,12 +51,10 @@ bool ClientSocket::poll() {
   return std::exchange(has_new_family_, false) || destinations_ != before;
 }
 
-void ClientSocket::move_to(net::UdpSocket other) {
-  spare_.reset();
-  std::ignore = other.enlarge_buffers(kSocketBuffers);
-  poller_.watch(other.fd());
-  poller_.forget(socket_.fd());
-  socket_ = std::move(other);
+void ClientSocket::on_move(int old_fd) {
+  std::ignore = socket_.enlarge_buffers(kSocketBuffers);
+  poller_.watch(socket_.fd());
+  poller_.forget(old_fd);
   if (is_ipv6_ == socket_.address().is_ipv6()) return;
   is_ipv6_ = !is_ipv6_;
   has_new_family_ = true;
@@ -77,37 +75,38 @@ void ClientSocket::seek_working_port(const net::Address& to, absl::FunctionRef<B
                                      Instant now) {
   if (probe_at_ == kNever) probe_at_ = now + timeout_;
   try {
-    if (spare_ && ::recv(spare_->fd(), nullptr, 0, MSG_DONTWAIT) >= 0) {
+    if (const int old_fd = socket_.fd(); spares_.exchange_if_answered(socket_)) {
       timeout_ += kProbeInterval;
       probe_at_ = now + timeout_;
-      move_to(std::move(*spare_));
+      on_move(old_fd);
     } else if (now >= probe_at_) {
       probe_at_ = now + kProbeInterval;
-      probe(to, make_probe());
+      probe(to, make_probe(), now);
     }
   } catch (const Error&) {
-    spare_.reset();  // No descriptor is to be had. The present port may yet work.
+    spares_.close();  // No descriptor is to be had. The present port may yet work.
   }
 }
 
-void ClientSocket::probe(const net::Address& to, ByteView datagram) {
+void ClientSocket::probe(const net::Address& to, ByteView datagram, Instant now) {
   std::vector<net::Address> targets = addresses_of_family(!is_ipv6_);
   probes_other_family_ = !probes_other_family_ && !targets.empty();
   if (!probes_other_family_) targets = {to};
-  spare_.emplace(targets.front().any());
-  for (const net::Address& target : targets) spare_->send(target, datagram);
+  spares_.probe(targets, datagram, now);
 }
 
 void ClientSocket::send(const net::Address& to, ByteView datagram) {
   if (!socket_.send(to, datagram) && to.is_ipv6() == is_ipv6_) refused_.emplace(to, errno);
 }
 
-void ClientSocket::on_datagram(bool has_messages, Instant now) {
+void ClientSocket::on_datagram(absl::FunctionRef<bool()> handle, Instant now) {
   refused_.reset();
-  if (has_messages) heard_at_ = now;
-  spare_.reset();
+  spares_.ignore_answers();
   probe_at_ = kNever;
-  if (has_messages) timeout_ = kProbeInterval;
+  if (!handle()) return;
+  heard_at_ = now;
+  spares_.close();
+  timeout_ = kProbeInterval;
 }
 
 client::KnownFrontends ClientSocket::frontends() const {

@@ -9,6 +9,7 @@
 
 #include "api/learned_frontends.h"
 #include "api/setup.h"
+#include "api/spare_ports.h"
 #include "client/frontend_list.h"
 #include "config/config.h"
 #include "net/poller.h"
@@ -42,14 +43,20 @@ class ClientSocket {
   void seek_working_port(const net::Address& to, absl::FunctionRef<Bytes()> make_probe,
                          Instant now);
   void send(const net::Address& to, ByteView datagram);
-  void on_datagram(bool has_messages, Instant now);
+  // `handle` says whether the datagram had messages. What it sends leaves from the same port.
+  void on_datagram(absl::FunctionRef<bool()> handle, Instant now);
 
   [[nodiscard]] const net::UdpSocket& socket() const { return socket_; }
   // Every address of every name, in the socket's family. It is empty until one of them has
   // resolved.
   [[nodiscard]] client::KnownFrontends frontends() const;
-  // Passes on what a client has learned to the clients that this process makes later.
+  // Passes on what a client has learned to the other clients of this process.
   void share_news(client::FrontendList& list) const;
+  // True if any of them has changed frontends() since the last call.
+  [[nodiscard]] bool has_learned() {
+    const std::uint64_t edition = learned_->edition();
+    return std::exchange(edition_, edition) != edition;
+  }
   // The names, their addresses, why any does not resolve, and why the last send failed, if it did.
   [[nodiscard]] std::string describe() const;
 
@@ -58,8 +65,8 @@ class ClientSocket {
   static constexpr Duration kRouteLasts = 25s;  // Without a message. Check-ins are more frequent.
 
   [[nodiscard]] std::vector<net::Address> addresses_of_family(bool ipv6) const;
-  void probe(const net::Address& to, ByteView datagram);
-  void move_to(net::UdpSocket other);
+  void probe(const net::Address& to, ByteView datagram, Instant now);
+  void on_move(int old_fd);
 
   net::Poller& poller_;
   net::Waker& waker_;
@@ -67,6 +74,7 @@ class ClientSocket {
   std::string zone_;
   net::Resolver resolver_;
   std::shared_ptr<LearnedFrontends> learned_;
+  std::uint64_t edition_ = learned_->edition();
   std::vector<net::Address> destinations_;
   net::UdpSocket socket_;
   bool is_ipv6_ = socket_.address().is_ipv6();
@@ -74,7 +82,7 @@ class ClientSocket {
   Instant heard_at_ = Instant::min();
   std::optional<std::pair<net::Address, int>> refused_;  // A destination, and errno.
 
-  std::optional<net::UdpSocket> spare_;
+  SparePorts spares_;
   bool probes_other_family_ = false;
   Instant probe_at_ = kNever;          // kNever while no datagram awaits an answer.
   Duration timeout_ = kProbeInterval;  // It grows with each move, since each costs a handshake.

@@ -159,8 +159,8 @@ Instant Engine::step() {
   const std::span datagrams = inbox_.receive(socket_.socket());
   return inspect([&](Instant now) {
     for (const net::Datagram& datagram : datagrams) {
-      socket_.on_datagram(
-          connection_.receive(config::endpoint_of(datagram.peer), datagram.bytes, now), now);
+      const nopaxos::Endpoint from = config::endpoint_of(datagram.peer);
+      socket_.on_datagram([&] { return connection_.receive(from, datagram.bytes, now); }, now);
     }
     socket_.share_news(connection_.connection().frontends());
     waker_.clear();  // Before looking for any of the news that it announces.
@@ -171,7 +171,9 @@ Instant Engine::step() {
     std::ignore = run_some_jobs(now);
     run_timed_jobs(now, now);
     client::Connection& connection = connection_.connection();
-    if (socket_.poll()) connection.set_known_frontends(socket_.frontends());
+    if (socket_.poll() || socket_.has_learned()) {
+      connection.set_known_frontends(socket_.frontends());
+    }
     const Instant give_up_at = give_up_if_rejected(now);
     const Instant advance_at = connection_.advance(now);
     socket_.note_route(connection.frontends().has_route() && !connection.is_searching(), now);

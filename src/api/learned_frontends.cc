@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <string>
@@ -36,13 +37,19 @@ std::shared_ptr<LearnedFrontends> LearnedFrontends::of(const config::Config& con
 }
 
 void LearnedFrontends::set_from_cluster(std::vector<nopaxos::Endpoint> frontends) {
-  const std::unique_lock lock = lock_all();
-  from_cluster_ = std::move(frontends);
+  replace(from_cluster_, std::move(frontends));
 }
 
 void LearnedFrontends::set_from_file(std::vector<nopaxos::Endpoint> frontends) {
+  replace(from_file_, std::move(frontends));
+}
+
+// Each client hears of the frontends in an order of its own.
+void LearnedFrontends::replace(std::vector<nopaxos::Endpoint>& list,
+                               std::vector<nopaxos::Endpoint> frontends) {
   const std::unique_lock lock = lock_all();
-  from_file_ = std::move(frontends);
+  if (!std::ranges::is_permutation(list, frontends)) ++edition_;
+  list = std::move(frontends);
 }
 
 std::vector<nopaxos::Endpoint> LearnedFrontends::all() const {

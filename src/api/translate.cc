@@ -121,6 +121,12 @@ Failure to_failure(const client::Reply& reply, const Engine& engine) {
     return {reply.still_trying ? Code::kUnknown : to_code(failed->reason),
             denied ? engine.with_key_problem(failed->message) : failed->message};
   }
+  if (reply.met_full_queue) {
+    return {Code::kNotExecuted,
+            fmt::format("nothing was done: this client has {} calls queued already; begin fewer "
+                        "at once",
+                        client::Client::kMaxQueued)};
+  }
   const bool sent_a_write = reply.number != leases::RequestNumber{} || reply.still_trying;
   return engine.explain_silence(sent_a_write && reply.outcome != client::Outcome::kNotExecuted);
 }

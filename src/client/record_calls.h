@@ -18,7 +18,14 @@ struct RecordPort {
   std::function<void(Instant when, std::function<void(Instant now)>)> at;
   std::function<bool()> is_unwanted;  // From then on the call waits no longer.
   Duration retry_for{};
+  // For a write that is no step of the call, if `write` would give it the call's idempotency key.
+  std::function<void(leases::Operation, Instant now, ReplyHandler)> write_aside{};
 };
+
+// Whether it is a commit's part or a page's slice, other than the first. No limit on calls counts
+// it.
+[[nodiscard]] bool continues_a_call(const leases::Request& request);
+[[nodiscard]] bool continues_a_call(const leases::Operation& write);
 
 struct CommitRequest {
   Bytes space;

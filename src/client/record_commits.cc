@@ -40,11 +40,11 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
 
  private:
   void on_staged(const Reply& reply) {
-    if (!on_reply_) return;
-    if (reply.as<leases::PartStaged>() != nullptr) {
-      if (--unanswered_ == 0) finish(reply.ended);
-      return;
-    }
+    --unanswered_;
+    const bool is_staged = reply.as<leases::PartStaged>() != nullptr;
+    may_hold_parts_ |= is_staged || reply.outcome == Outcome::kUnknown;
+    if (!on_reply_) return discard_parts(reply);
+    if (is_staged) return unanswered_ == 0 ? finish(reply.ended) : void();
     // Whatever became of the part, no Finish follows it.
     const bool is_refusal = reply.as<leases::Failed>() != nullptr &&
                             !reply.failed_as(leases::Failed::Reason::kUnknownClient);
@@ -60,6 +60,10 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
 
   void on_finished(const Reply& reply) {
     const auto* deferred = reply.as<leases::CommitDeferred>();
+    const bool has_run = reply.as<leases::Committed>() != nullptr ||
+                         reply.as<leases::GuardFailed>() != nullptr ||
+                         (deferred != nullptr && deferred->lacks_parts);
+    if (has_run && !reply.replayed) may_hold_parts_ = false;
     if (deferred == nullptr) return end(reply);
     const std::optional when = when_to_repeat(port_, began_, reply);
     if (!when) return end(deferred->lacks_parts ? not_executed(reply) : reply);
@@ -70,9 +74,27 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
   }
 
   static Reply not_executed(const Reply& last) {
-    return {.outcome = Outcome::kNotExecuted, .ended = last.ended, .abandoned = last.abandoned};
+    return {.outcome = Outcome::kNotExecuted,
+            .ended = last.ended,
+            .abandoned = last.abandoned,
+            .met_full_queue = last.met_full_queue};
   }
-  void end(const Reply& reply) { std::exchange(on_reply_, {})(reply); }
+
+  void end(const Reply& reply) {
+    const ReplyHandler on_reply = std::exchange(on_reply_, {});
+    discard_parts(reply);
+    on_reply(reply);
+  }
+
+  // A Finish that names a part too many cannot commit, and frees the others. It would overtake
+  // those that are still queued, so it waits for them.
+  void discard_parts(const Reply& last) {
+    if (!may_hold_parts_ || unanswered_ > 0 || last.abandoned) return;
+    if (parts_ == leases::kMaxCommitParts) return;  // They lapse.
+    const RecordWrite::Finish step{request_.upload, static_cast<std::uint8_t>(parts_ + 1)};
+    const auto& write = port_.write_aside ? port_.write_aside : port_.write;
+    write(RecordWrite{request_.space, step}, last.ended, [](const Reply&) {});
+  }
 
   RecordPort port_;
   CommitRequest request_;
@@ -81,9 +103,18 @@ class CommitCall : public std::enable_shared_from_this<CommitCall> {
   ByteView rest_;
   std::uint8_t parts_ = 0;
   std::size_t unanswered_ = 0;
+  bool may_hold_parts_ = false;  // At the service.
 };
 
 }  // namespace
+
+bool continues_a_call(const leases::Operation& write) {
+  const leases::LeaseOperation* wrapped = leases::wrapped_in(write);
+  const auto* records =
+      wrapped != nullptr ? std::get_if<RecordWrite>(wrapped) : std::get_if<RecordWrite>(&write);
+  const auto* part = records ? std::get_if<RecordWrite::Stage>(&records->step) : nullptr;
+  return part != nullptr && part->index > 0;
+}
 
 // The pause grows with the wait, or a crowd that is over the rate would fill the log.
 std::optional<Instant> when_to_repeat(const RecordPort& port, Instant began,

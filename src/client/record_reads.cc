@@ -13,7 +13,9 @@ namespace {
 using leases::RecordRead;
 using leases::RecordSlice;
 
-// Reads pages, one after another. The slices of each are read at once.
+constexpr std::size_t kMostSlicesOut = 80;  // Of one call. The largest record has fewer.
+
+// Reads pages, one after another.
 class Pager : public std::enable_shared_from_this<Pager> {
  public:
   Pager(RecordPort port, RecordQuery query, ListHandler on_list)
@@ -47,17 +49,23 @@ class Pager : public std::enable_shared_from_this<Pager> {
     first_ = *slice;
     const std::size_t others = (std::max(first_.size, 1U) - 1) / leases::kSliceBytes;
     others_.assign(others, {});
-    unanswered_ = others;
+    next_ = 0;
     if (others == 0) return end_page(reply.ended);
-    RecordRead read = asked_;
-    for (std::size_t index = 0; index < others; ++index) {
+    read_slices(reply.ended);
+  }
+
+  void read_slices(Instant now) {
+    for (; !failure_ && next_ < others_.size() && unanswered_ < kMostSlicesOut; ++unanswered_) {
+      const std::size_t index = next_++;
+      RecordRead read = asked_;
       std::visit(Overloaded{[](RecordRead::Describe&) {}, [](RecordRead::ListAnchors&) {},
                             [&](auto& query) {
-                              query.at = slice->at;
-                              query.offset += leases::kSliceBytes;
+                              query.at = first_.at;
+                              query.offset = (index + 1) * leases::kSliceBytes;
                             }},
                  read.query);
-      port_.read(read, reply.ended, std::bind_front(&Pager::on_slice, shared_from_this(), index));
+      port_.read(std::move(read), now,
+                 std::bind_front(&Pager::on_slice, shared_from_this(), index));
     }
   }
 
@@ -67,7 +75,9 @@ class Pager : public std::enable_shared_from_this<Pager> {
     } else if (!failure_) {
       failure_ = reply;
     }
-    if (--unanswered_ > 0) return;
+    --unanswered_;
+    read_slices(reply.ended);
+    if (unanswered_ > 0) return;
     if (!failure_) return end_page(reply.ended);
     failure_->ended = reply.ended;
     on_failure(*std::exchange(failure_, {}));
@@ -90,6 +100,7 @@ class Pager : public std::enable_shared_from_this<Pager> {
   RecordRead asked_;
   RecordSlice first_;
   std::vector<Bytes> others_;
+  std::size_t next_ = 0;  // Of the others, to be asked for.
   std::size_t unanswered_ = 0;
   std::optional<Reply> failure_;
 };
@@ -182,6 +193,17 @@ class Follower : public Pager {
 };
 
 }  // namespace
+
+bool continues_a_call(const leases::Request& request) {
+  if (const auto* write = std::get_if<leases::Write>(&request)) {
+    return continues_a_call(write->operation);
+  }
+  const auto* read = std::get_if<RecordRead>(&request);
+  if (read == nullptr) return false;
+  const auto* list = std::get_if<RecordRead::List>(&read->query);
+  const auto* changes = std::get_if<RecordRead::Changes>(&read->query);
+  return (list != nullptr && list->offset > 0) || (changes != nullptr && changes->offset > 0);
+}
 
 RecordRead::Keys keys_around(const leases::KeyRange& range) {
   if (!range.end) return {range.from};

@@ -27,6 +27,8 @@ struct Reply {
   // An unknown release, even one not yet sent, goes on in the background.
   bool still_trying = false;
   bool abandoned = false;  // The client's owner ended the request, so asking again is pointless.
+  bool met_full_queue = false;  // That is why it was not executed.
+  bool replayed = false;        // The result is that of an earlier write with its idempotency key.
   // The highest token that the client had been issued by `first_sent`. Tokens only grow, so a grant
   // at or below it comes from a cluster that has lost committed writes.
   leases::Token token_floor;

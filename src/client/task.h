@@ -86,6 +86,7 @@ struct Task {
   Departure departure = Departure::kUrgent;
   Awaits awaits = Awaits::kService;
   Refusal refusal = Refusal::kNone;
+  bool met_full_queue = false;
   Promotion promotion = Promotion::kAlways;
   Instant urgent_at = kNever;             // While it is ordinary.
   nopaxos::CallId call;                   // Zero while none is out.

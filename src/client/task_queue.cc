@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/record_calls.h"
 #include "client/send_window.h"
 #include "leases/admission/traits.h"
 #include "leases/admission/upkeep.h"
@@ -17,12 +18,7 @@ Task::Line ordinary_line_of(const Task& task) {
 }
 
 bool is_later_part(const Task& task) {
-  if (task.write() == nullptr) return false;
-  const leases::LeaseOperation* wrapped = leases::wrapped_in(task.write()->operation);
-  const auto* write = wrapped != nullptr ? std::get_if<leases::RecordWrite>(wrapped)
-                                         : task.as<leases::RecordWrite>();
-  const auto* part = write ? std::get_if<leases::RecordWrite::Stage>(&write->step) : nullptr;
-  return part != nullptr && part->index > 0 && task.line != Task::Line::kUrgent;
+  return task.line != Task::Line::kUrgent && continues_a_call(task.request);
 }
 
 bool needs(const Task& task, leases::Token lease) {
@@ -118,6 +114,7 @@ void TaskQueue::make_urgent(Tasks::iterator task, Instant now) {
 
 std::size_t TaskQueue::length_at(const Task& task) const {
   if (task.line != Line::kFresh) return line(task.line).size();
+  if (task.write() == nullptr && is_later_part(task)) return 0;  // Its call has been admitted.
   return line(Line::kFresh).size() + line(Line::kBacklog).size() - later_parts_;
 }
 

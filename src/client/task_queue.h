@@ -44,7 +44,8 @@ class TaskQueue {
   [[nodiscard]] std::size_t ordinary() const {
     return line(Line::kUpkeep).size() + line(Line::kFresh).size();
   }
-  // How many requests share a limit with this one. The parts of a commit count as one.
+  // How many requests share a limit with this one. A commit's parts count as one, and a page's
+  // later slices as none.
   [[nodiscard]] std::size_t length_at(const Task& task) const;
 
   // Each of these four needs one to be waiting.
@@ -82,7 +83,7 @@ class TaskQueue {
   std::array<Tasks, 4> lines_;
   UrgentOrder urgent_order_;
   absl::btree_map<leases::Token, Tasks::iterator> shared_renewals_;  // Of each lease, the latest.
-  std::uint32_t later_parts_ = 0;  // Those of a commit, after its first, that wait here.
+  std::uint32_t later_parts_ = 0;  // Those of a commit or a page, after its first, that wait here.
   Line last_ordinary_ = Line::kFresh;
 };
 

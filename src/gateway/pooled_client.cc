@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/record_calls.h"
 #include "config/endpoints.h"
 #include "gateway/responses.h"
 #include "net/clock.h"
@@ -44,11 +45,13 @@ void PooledClient::write(leases::Operation operation, Instant now, client::Reply
   // relayed one in time, as it does any other write.
   const auto* release = std::get_if<leases::Release>(&operation);
   if (release != nullptr && orphans_ >= kMaxOrphans) operation = leases::Relay{*release};
-  client_.write(std::move(operation), now, counted(now, std::move(on_reply)));
+  on_reply = counted(now, std::move(on_reply), client::continues_a_call(operation));
+  client_.write(std::move(operation), now, std::move(on_reply));
 }
 
 void PooledClient::read(leases::Request request, Instant now, client::ReplyHandler on_reply) {
-  client_.read(std::move(request), now, counted(now, std::move(on_reply)));
+  on_reply = counted(now, std::move(on_reply), client::continues_a_call(request));
+  client_.read(std::move(request), now, std::move(on_reply));
 }
 
 void PooledClient::list(const leases::List& list, Instant now, client::ReplyHandler on_reply) {
@@ -61,11 +64,14 @@ void PooledClient::next(leases::ReadRange range, const client::RangeReader::Time
   due_.set(now);
 }
 
-client::ReplyHandler PooledClient::counted(Instant now, client::ReplyHandler on_reply) {
+client::ReplyHandler PooledClient::counted(Instant now, client::ReplyHandler on_reply,
+                                           bool continues) {
   ++awaited_;
+  later_parts_ += continues ? 1 : 0;
   if (unsent_++ == 0) due_.set(now);
-  return [this, on_reply = std::move(on_reply)](const client::Reply& reply) {
+  return [this, continues, on_reply = std::move(on_reply)](const client::Reply& reply) {
     --awaited_;
+    later_parts_ -= continues ? 1 : 0;
     if (reply.outcome == client::Outcome::kUnknown) ++orphans_;
     on_reply(reply);
   };
@@ -129,6 +135,8 @@ Refusal PooledClient::explain(const client::Reply& reply) const {
   Refusal refusal{kUnavailable, "the cluster did not answer in time"};
   if (const auto* failed = reply.result ? std::get_if<leases::Failed>(&*reply.result) : nullptr) {
     refusal = refusal_for(*failed);
+  } else if (reply.met_full_queue) {
+    refusal.message = "too many of this key's requests are waiting for the cluster";
   } else if (const auto& complaint = sealed_.channel().complaint()) {
     refusal = {complaint->why == seal::Drop::kOtherVersion ? kUnavailable : kUnauthenticated,
                complaint->explain()};

@@ -47,7 +47,7 @@ class PooledClient final : private client::Link {
 
   // The lower, the sooner a new call would leave.
   [[nodiscard]] std::size_t rank(Instant now) const;
-  [[nodiscard]] std::size_t load() const { return awaited_; }
+  [[nodiscard]] std::size_t load() const { return awaited_ - later_parts_; }
   [[nodiscard]] bool is_connected() const { return sealed_.channel().connected(); }
   [[nodiscard]] leases::ClientId identity() const { return client_.identity(); }
   [[nodiscard]] bool is_registered() const { return identity() != leases::ClientId{}; }
@@ -59,7 +59,8 @@ class PooledClient final : private client::Link {
  private:
   void send(const nopaxos::Endpoint& to, ByteView datagram) override;
   void advance(Instant now);
-  [[nodiscard]] client::ReplyHandler counted(Instant now, client::ReplyHandler on_reply);
+  [[nodiscard]] client::ReplyHandler counted(Instant now, client::ReplyHandler on_reply,
+                                             bool continues = false);
 
   SharedSocket& shared_;
   http::Party& party_;
@@ -68,7 +69,8 @@ class PooledClient final : private client::Link {
   client::Client client_;
   client::RangeReader ranges_{client_};
   client::Timer due_;
-  std::size_t awaited_ = 0;  // Calls with no reply yet.
+  std::size_t awaited_ = 0;      // Calls with no reply yet.
+  std::size_t later_parts_ = 0;  // Of those, the ones that continue a call.
   std::size_t orphans_ = 0;  // Calls that ended as unknown since it was last idle, and may go on.
   std::size_t unsent_ = 0;   // Calls since it last advanced.
   Instant enrol_again_at_ = Instant::min();

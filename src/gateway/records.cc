@@ -37,6 +37,7 @@ class CommitCarrier : public std::enable_shared_from_this<CommitCarrier> {
 
   void start(client::CommitRequest request) {
     client::RecordPort port = port_;
+    port.write_aside = port_.write;
     port.write = std::bind_front(&CommitCarrier::write, shared_from_this());
     request.upload = {seal::random_word()};
     client::commit(std::move(port), std::move(request), net::now(),
@@ -60,9 +61,9 @@ class CommitCarrier : public std::enable_shared_from_this<CommitCarrier> {
   client::Reply unwrapped(client::Reply reply) {
     const auto* recorded = reply.as<leases::Recorded>();
     if (recorded == nullptr) return reply;
-    const bool replayed = recorded->replayed;
+    reply.replayed = recorded->replayed;
     reply.result = wire::decode<leases::Result>(recorded->result).value_or(leases::NotExecuted{});
-    if (reply.as<leases::CommitDeferred>() == nullptr) final_was_replayed_ = replayed;
+    if (reply.as<leases::CommitDeferred>() == nullptr) final_was_replayed_ = reply.replayed;
     return reply;
   }
 

@@ -164,9 +164,9 @@ void Upstream::receive() {
     reachability_.hear(now);
     shared_.unanswered_since = kNever;
     has_reported_silence_ = false;
+    const nopaxos::Endpoint from = config::endpoint_of(datagram.peer);
     socket_.on_datagram(
-        is_owned && owner->second->receive(config::endpoint_of(datagram.peer), datagram.bytes, now),
-        now);
+        [&] { return is_owned && owner->second->receive(from, datagram.bytes, now); }, now);
   }
   if (datagrams.empty()) waker_.clear();
   if (socket_.poll()) spread_frontends(now);

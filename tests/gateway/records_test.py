@@ -184,3 +184,40 @@ class Records(WithGateway):
         connection.request("POST", "/v1/commit-records", twice)
         self.assertIn("twice", Answer(connection.getresponse())["error"])
         self.assertEqual(self.do("list-records")["revision"], revision)
+
+    def test_a_bare_plus_is_refused_where_it_could_mean_two_keys(self):
+        def get(query):
+            connection = http.client.HTTPConnection(*self.call.address, timeout=60)
+            self.addCleanup(connection.close)
+            connection.request("GET", query, None, {"Authorization": f"Bearer {self.call.bearer}"})
+            return Answer(connection.getresponse())
+
+        for key in "a b", "a+b", "a >":
+            self.do("put-record", key=key, value=key)
+        for query in "key=a+b", "prefix=a+", "from=a+", "from=a&end=b+", "after=a+b":
+            for operation in "list-records", "get-record", "watch-records":
+                refusal = get(f"/v1/{operation}?space=s&{query}")
+                self.assertEqual(refusal.verdict, (400, "invalid", "not_executed"))
+                self.assertRegex(refusal["message"], "%20.*%2B")
+        for query, key in ("key=a%20b", "a b"), ("key=a%2Bb", "a+b"), ("key_base64=YSA+", "a >"):
+            self.assertEqual(get(f"/v1/get-record?space=s&{query}")["value"], key)
+        self.call.must("acquire", name="c++", ttl_ms=LONG)
+        self.assertEqual(get("/v1/get?name=c++")["holder_count"], 1)
+
+    def test_the_retries_of_a_large_put_leave_no_parts_behind(self):
+        """The room for parts takes 12 of them, and parts that stayed would lapse only after 10 s."""
+        self.must("set-space", "s", "--max-bytes", "2097152")
+        key = new_key()
+        for _ in range(14):
+            self.do("put-record", key, key="state", value="v" * 65536)
+        self.do("put-record", key="other", value="v" * 2000)
+
+    def test_the_slices_of_large_gets_do_not_count_as_requests(self):
+        self.do("put-record", key="k", value="v" * 65536)
+        call = self.start_gateway("--threads", "1")[1]
+        call.must("get-record", space="s", key="k")
+        gets = [call.send("get-record", space="s", key="k") for _ in range(60)]
+        for get in gets:
+            self.assertEqual(Answer(get.getresponse()).status, 200)
+            call.must("get", name="a")
+            get.close()

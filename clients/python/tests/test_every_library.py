@@ -11,9 +11,11 @@ import os
 import secrets
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -22,6 +24,8 @@ from typing import IO, Any
 import pytest
 from balancer import Balancer
 from support import ROOT, address_of, eventually, patient
+
+from tidelock import Client, Config
 
 PROGRAM = Path(os.environ["TIDELOCK_PROGRAM"])
 RUNNER = 4242  # A user, and a group.
@@ -112,6 +116,16 @@ def test_an_address_without_a_key_is_explained(library: Library) -> None:
     assert "set TIDELOCK_KEY" in library.start(TIDELOCK_ADDRESS=patient().proxies[0])
 
 
+@contextlib.contextmanager
+def stopped_proxies() -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for proxy in json.loads(command("status", "--json"))["proxies"]:
+            os.kill(proxy["pid"], signal.SIGSTOP)
+            stack.callback(os.kill, proxy["pid"], signal.SIGCONT)
+        yield
+    command("wait-healthy")
+
+
 def test_a_client_with_one_proxys_address_outlives_every_proxy(library: Library) -> None:
     command("wait-healthy")
     assert library.start(TIDELOCK_ADDRESS=patient().proxies[0], TIDELOCK_KEY=library.key) == "held"
@@ -119,12 +133,8 @@ def test_a_client_with_one_proxys_address_outlives_every_proxy(library: Library)
     for _ in range(50):
         time.sleep(0.02)
         assert library.renew() == "held"
-    with contextlib.ExitStack() as stack:
-        for proxy in json.loads(command("status", "--json"))["proxies"]:
-            os.kill(proxy["pid"], signal.SIGSTOP)
-            stack.callback(os.kill, proxy["pid"], signal.SIGCONT)
+    with stopped_proxies():
         assert library.renew() == "held"
-    command("wait-healthy")
 
 
 def test_a_client_leaves_a_dead_backend_of_a_load_balancer(library: Library) -> None:
@@ -135,6 +145,31 @@ def test_a_client_leaves_a_dead_backend_of_a_load_balancer(library: Library) -> 
         balancer.kill_backend()
         assert library.renew() == "held"
         library.holder.communicate()
+
+
+@contextlib.contextmanager
+def silent_address() -> Iterator[tuple[str, socket.socket]]:
+    with socket.socket(type=socket.SOCK_DGRAM) as silent:
+        silent.bind(("127.0.0.1", 0))
+        silent.settimeout(60)
+        yield f"127.0.0.1:{silent.getsockname()[1]}", silent
+
+
+def test_one_live_address_of_eight_is_enough(library: Library) -> None:
+    with contextlib.ExitStack() as stack:
+        dead = [stack.enter_context(silent_address())[0] for _ in range(7)]
+        addresses = ",".join([*dead, patient().proxies[0]])
+        assert library.start(TIDELOCK_ADDRESS=addresses, TIDELOCK_KEY=library.key) == "held"
+
+
+def test_a_client_uses_few_ports_in_a_silence(library: Library) -> None:
+    with silent_address() as (address, silent):
+        variables = {"TIDELOCK_ADDRESS": address, "TIDELOCK_KEY": library.key}
+        (starting := threading.Thread(target=library.start, kwargs=variables)).start()
+        sources = {silent.recvfrom(2000)[1] for _ in range(36)}
+        library.holder.terminate()
+        starting.join()
+    assert len(sources) <= 12  # Its own, ten spares, and one more every 30 s.
 
 
 def test_files_work_as_editors_save_them(library: Library) -> None:
@@ -239,3 +274,16 @@ def test_a_client_prefers_the_proxy_of_its_own_zone(library: Library) -> None:
     for index in (0, 1, 0, 1):
         assert library.start(TIDELOCK_ZONE=f"zone-{index}") == "held"
         eventually(functools.partial(uses, index))
+
+
+def test_a_client_that_has_never_called_knows_what_its_sibling_has_learned() -> None:
+    """The C++ library does this for C, Python and the etcd front. Go has a test of its own."""
+    command("wait-healthy")
+    config = Config.at(patient().proxies[0], patient().key_file)
+    config.retry_for = 30
+    with Client(config) as idle, Client(config) as busy:
+        for _ in range(50):  # Frontends give no route for a moment after any of them has stalled.
+            time.sleep(0.02)
+            busy.get("siblings")
+        with stopped_proxies():
+            assert idle.get("siblings").holder_count == 0

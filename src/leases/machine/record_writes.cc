@@ -29,7 +29,7 @@ Result write_records(State& state, const Operation& operation, const Condition* 
   return state.records.apply(
       wrapped != nullptr ? std::get<RecordWrite>(*wrapped) : std::get<RecordWrite>(operation),
       wrapped != nullptr ? condition_of(operation) : condition,
-      {token_source(state), is_met, state.registrar.grants_from()});
+      {token_source(state), is_met, state.registrar.grants_from(), state.config.version});
 }
 
 bool try_to_write_records(State& state, Dispatcher& dispatcher, const Account& account,

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <functional>
@@ -23,7 +24,10 @@ class PartTable {
   void stage(PartRow part);  // It replaces any with the same index.
   // The first `count` parts, joined; or nothing if one is missing.
   [[nodiscard]] std::optional<Bytes> join(Position space, UploadId upload, unsigned count) const;
+  [[nodiscard]] bool has(Position space, UploadId upload, unsigned count) const;  // All of those.
   void remove(Position space, UploadId upload);
+  // Removes the space's last upload, if its turn comes after that of `part`, which is to be staged.
+  void remove_last_behind(const PartRow& part);
   void remove_lapsed(LeaseTime now, std::size_t steps);
 
   [[nodiscard]] std::size_t count_in(Position space) const;
@@ -35,7 +39,11 @@ class PartTable {
 
  private:
   using Id = std::tuple<Position, UploadId, std::uint8_t>;
+  // Uploads take turns in the order of their first parts. Those that lack it come last.
+  using Turn = std::tuple<Position, LeaseTime, UploadId>;
 
+  [[nodiscard]] std::optional<Turn> turn_of(Position space, UploadId upload) const;
+  void keep_turn(const PartRow& part, absl::FunctionRef<void()> change);
   bool index(const PartRow& part);
   void remove(const PartRow& part);
 
@@ -43,6 +51,7 @@ class PartTable {
   Table<PartRow> rows_;
   absl::btree_map<Id, const PartRow*> by_id_;
   absl::btree_set<std::pair<LeaseTime, Position>> by_deadline_;
+  absl::btree_set<Turn> turns_;
   absl::btree_map<Position, std::size_t> counts_;  // For each space.
 };
 

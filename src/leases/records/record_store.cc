@@ -32,7 +32,10 @@ Result RecordStore::apply(const RecordWrite& write, const Condition* condition,
   if (space == nullptr) return no_such_space(write.space);
   const Overloaded cases{
       [&](const RecordWrite::Finish& step) { return finish(*space, step, leases); },
-      [&](const RecordWrite::Stage& step) { return stage(*space, step); },
+      [&](const RecordWrite::Stage& step) {
+        if (leases.version >= nopaxos::kVersion5) make_room_for(*space, step);
+        return stage(*space, step);
+      },
       [&](const RecordWrite::GrantAnchor& step) { return grant(*space, step, leases); },
       [&](const RecordWrite::RenewAnchors& step) { return renew(*space, step); },
       [&](const RecordWrite::RevokeAnchor& step) { return revoke(*space, step.id, leases); },

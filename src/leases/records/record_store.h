@@ -16,6 +16,7 @@
 #include "leases/records/part_table.h"
 #include "leases/records/space_index.h"
 #include "leases/records/undo_log.h"
+#include "protocol/cluster_config.h"
 
 namespace tidelock::leases {
 
@@ -30,6 +31,7 @@ class RecordStore {
     DrawToken draw_token;  // Called at most twice in a write.
     absl::FunctionRef<bool(const Condition&)> is_met;
     LeaseTime grants_from;  // Until then a holder from a lost history may still believe.
+    nopaxos::ClusterVersion version;
   };
 
   explicit RecordStore(const Now& now) : now_(now) {}
@@ -98,6 +100,7 @@ class RecordStore {
   [[nodiscard]] std::optional<CommitDeferred> deferral(const SpaceRow& space) const;
   Result finish(const SpaceRow& space, const RecordWrite::Finish& finish, const Leases& leases);
   void remove_parts(const SpaceRow& space, const RecordWrite::Finish& finish);
+  void make_room_for(const SpaceRow& space, const RecordWrite::Stage& stage);
   Result commit(const SpaceRow& space, const Commit& commit, const Leases& leases);
   [[nodiscard]] Effect effect_of(const SpaceRow& space, const Commit& commit) const;
   [[nodiscard]] std::optional<Failed> over_quota(const SpaceRow& space, const Effect& effect) const;

@@ -19,6 +19,11 @@ constexpr std::size_t kBytesPerRecordOfRate = 1 << 10;
 constexpr std::size_t kLeastBytesPerChange = 3;
 constexpr std::size_t kLeastRoomForParts = 1 << 20;
 
+bool has_room_for_a_part(const SpaceRow& space, std::size_t parts) {
+  const std::uint64_t room = std::max<std::uint64_t>(space.quota.bytes / 2, kLeastRoomForParts);
+  return parts * (kMaxCommitPart + kBytesPerVersion) < room;
+}
+
 // Visits the live records in `keys` until `visit` returns false.
 void each_in(const SpaceIndex& index, const KeyRange& keys, const auto& visit) {
   if (!keys.end) {  // A put of that key then finds the same way in the cache.
@@ -51,12 +56,19 @@ Version version_of(RecordKey& key, const SavedVersion& saved) {
   return {space, place, &key, revision, created, version, digest, anchor, value};
 }
 
+// The room goes to whole uploads, in their turn. Otherwise each of a crowd would get some of it,
+// and none would be complete.
+void RecordStore::make_room_for(const SpaceRow& space, const RecordWrite::Stage& stage) {
+  const Position position = spaces_.position_of(space);
+  if (has_room_for_a_part(space, parts_.count_in(position))) return;
+  parts_.remove_last_behind({position, stage.upload, stage.index, now_ + kPartLasts});
+}
+
 // A part that finds no room is dropped, as if it had lapsed. So its Finish still comes, frees the
 // other parts, and has the commit begin again.
 Result RecordStore::stage(const SpaceRow& space, const RecordWrite::Stage& stage) {
   const Position position = spaces_.position_of(space);
-  const std::uint64_t room = std::max<std::uint64_t>(space.quota.bytes / 2, kLeastRoomForParts);
-  if (parts_.count_in(position) * (kMaxCommitPart + kBytesPerVersion) < room) {
+  if (has_room_for_a_part(space, parts_.count_in(position))) {
     parts_.stage({position, stage.upload, stage.index, now_ + kPartLasts, stage.part});
   }
   return PartStaged{};
@@ -74,7 +86,10 @@ std::optional<CommitDeferred> RecordStore::deferral(const SpaceRow& space) const
 
 Result RecordStore::finish(const SpaceRow& space, const RecordWrite::Finish& finish,
                            const Leases& leases) {
-  if (const std::optional deferred = deferral(space)) return *deferred;
+  // An upload that cannot commit keeps no room while it waits for the rate.
+  const bool may_wait = leases.version < nopaxos::kVersion5 ||
+                        parts_.has(spaces_.position_of(space), finish.upload, finish.parts);
+  if (const std::optional deferred = deferral(space); deferred && may_wait) return *deferred;
   std::optional encoded = parts_.join(spaces_.position_of(space), finish.upload, finish.parts);
   remove_parts(space, finish);
   if (!encoded) return CommitDeferred{.lacks_parts = true};

@@ -66,6 +66,23 @@ TEST_F(ApiRecords, ValuesOfEverySizeComeBackWhole) {
   EXPECT_EQ(keys_in(KeyRange::prefix(key)).size(), 1);
 }
 
+TEST_F(ApiRecords, TheSlicesOfLargeGetsDoNotFillTheQueue) {
+  jobs.put("k", std::string(65'536, 'v')).wait().value();
+  std::vector<decltype(jobs.get("k"))> gets;
+  while (gets.size() < 400) gets.push_back(jobs.get("k"));
+  auto lease = ada.acquire("printer");
+  for (auto& get : gets) ASSERT_EQ(get.wait().value().value().value.size(), 65'536);
+  EXPECT_TRUE(lease.wait());
+}
+
+TEST_F(ApiRecords, AFullQueueSaysSo) {
+  service.deaf = true;
+  std::vector<decltype(jobs.get("k"))> gets;
+  while (gets.size() < 20'000) gets.push_back(jobs.get("k"));
+  EXPECT_THAT(gets.back().wait().failure().message, ::testing::HasSubstr("16384 calls queued"));
+  service.deaf = false;
+}
+
 TEST_F(ApiRecords, BadCallsAreRefusedWithTheirCause) {
   const auto says = [](auto call, const char* words) {
     const Failure failure = call.wait().failure();

@@ -15,6 +15,7 @@ const (
 	causeTooNew              // A server of an earlier release takes a new request for a malformed one.
 	causeQuarantine
 	causeKeyRevoked
+	causeGangCleared // Its wait is gone, and not its lease.
 )
 
 const needsFinalize = "this request is not supported until the cluster's servers are upgraded and an operator runs " +
@@ -28,6 +29,8 @@ func (f failed) cause() refusalCause {
 		return causeQuarantine
 	case f.Reason == failedDenied && strings.HasPrefix(f.Message, "this key was revoked"):
 		return causeKeyRevoked
+	case f.Reason == failedGone && strings.HasPrefix(f.Message, "an operator has cleared the line"):
+		return causeGangCleared
 	}
 	return causeOther
 }

@@ -252,7 +252,7 @@ func (g *gangCall) giveUp(ctx context.Context, self *gangCaller, failure *Error)
 	switch {
 	case g.mayBeGranted: // A lease that is gone may have passed on, with its gang.
 		return &Error{Code: ErrUnknown, cause: ctx.Err(), Message: "the lease may have its gang: " + failure.Message}
-	case isSilence(failure) && g.isBlocked:
+	case isSilence(failure) && g.isBlocked, failure.refusal == causeGangCleared:
 		return &Error{Code: ErrBusy, cause: ctx.Err(), Message: "some of the gang's names were still busy when the wait was over"}
 	case isSilence(failure):
 		return &Error{Code: ErrNotExecuted, cause: ctx.Err(), Message: "the gang was not granted: no answer came in time"}

@@ -2,6 +2,7 @@ package tidelock
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -116,4 +117,18 @@ func TestAWaitingGangIsToldOfItsOffer(t *testing.T) {
 	defer cancel()
 	equal(t, call.restUntilTold(bounded, time.Hour), true)
 	equal(t, must(call.send(ctx, gangConfirm{}, Condition{})).Stage, uint8(gangHeld))
+}
+
+func TestAGangWhoseQueueIsClearedIsBusyAndKeepsItsLease(t *testing.T) {
+	client, member := connect(t, patient(t)), t.Name()+"/member"
+	defer must(client.Acquire(ctx, member, long)).Release(ctx)
+	job, ended := must(client.Acquire(ctx, t.Name(), long)), make(chan error)
+	go func() {
+		_, err := job.AcquireGang(ctx, []string{member})
+		ended <- err
+	}()
+	eventually(t, func() bool { return must(client.Get(ctx, member)).WaiterCount == 1 })
+	operate(t, "revoke", member, "--waiters")
+	equal(t, errors.Is(<-ended, ErrBusy), true)
+	must(0, job.Renew(ctx, 0))
 }

@@ -30,6 +30,9 @@ import (
 
 type record = resourcelock.LeaderElectionRecord
 
+// The service hears a rival for at most 1.5 s after each try, and an elector's own pauses are longer.
+const rivalsPause = 250 * time.Millisecond
+
 // A Lock is one candidate's view of an election.
 type Lock struct {
 	client         *tidelock.Client
@@ -83,7 +86,7 @@ type guarded struct {
 func (g guarded) Done() <-chan struct{} { _ = g.term.Err(); return g.Context.Done() }
 func (g guarded) Err() error            { _ = g.term.Err(); return g.Context.Err() }
 
-// Get says who leads, or that the lock is not found if the name is free. It gives this
+// Get says who leads, or that the lock is not found if the name is free or overdue. It gives this
 // candidate's identity only while this Lock holds the lease, because IsLeader compares the two.
 func (l *Lock) Get(ctx context.Context) (*record, []byte, error) {
 	l.mu.Lock()
@@ -102,7 +105,7 @@ func (l *Lock) Get(ctx context.Context) (*record, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(info.Holders) == 0 {
+	if len(info.Holders) == 0 || isOverdue(info) {
 		return nil, nil, apierrors.NewNotFound(schema.GroupResource{Group: "tidelock", Resource: "leases"}, l.name)
 	}
 	holder := info.Holders[0]
@@ -110,6 +113,11 @@ func (l *Lock) Get(ctx context.Context) (*record, []byte, error) {
 		return recordOf(fmt.Sprintf("%s (token %d)", holder.Value, holder.Token), holder.Remaining)
 	}
 	return recordOf(holder.Value, holder.Remaining)
+}
+
+// A service in doubt keeps a lease beyond its deadline, until it has heard a rival for long enough.
+func isOverdue(info tidelock.NameInfo) bool {
+	return len(info.Holders) > 0 && info.Holders[0].Remaining <= time.Millisecond
 }
 
 // A record that changes at every read stops candidates from timing out a lease that is alive.
@@ -153,11 +161,28 @@ func (l *Lock) lead(ctx context.Context, ttl time.Duration) error {
 		return l.errInDoubt()
 	}
 	// Only the elector renews, so that the lease expires when that stops.
-	lease, err := l.client.TryAcquire(ctx, l.name, tidelock.Options{TTL: ttl, Value: l.identity, ManualRenewal: true})
+	options := tidelock.Options{TTL: ttl, Value: l.identity, ManualRenewal: true}
+	lease, err := l.client.TryAcquire(ctx, l.name, options)
+	for errors.Is(err, tidelock.ErrBusy) && l.staysARival(ctx) {
+		lease, err = l.client.TryAcquire(ctx, l.name, options)
+	}
 	if err == nil {
 		l.lease, l.term = lease, lease.Context()
 	}
 	return err
+}
+
+// staysARival pauses, if the holder is overdue, and says whether to try again.
+func (l *Lock) staysARival(ctx context.Context) bool {
+	if info, err := l.client.Get(ctx, l.name); err != nil || !isOverdue(info) {
+		return false
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(rivalsPause):
+		return true
+	}
 }
 
 func (l *Lock) renew(ctx context.Context, ttl time.Duration) error {

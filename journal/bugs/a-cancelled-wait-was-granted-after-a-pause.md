@@ -8,7 +8,7 @@
 
 **Fix.** From cluster version 5, a release replaces a recorded pause, as it does the other results that are not final: a place in a queue, and a deferred commit. Below that version the gateway answers `unavailable`, and not 200.
 
-Java also kept the grant of a preemption that was interrupted during its first renewal. It now releases that. This was found by reading, and has no test.
+Java also kept the grant of a preemption that was interrupted during its first renewal. It now releases that, and one that came too late (edge-t3; `aPreemptionThatIsInterruptedInItsFirstRenewal…`).
 
 **Cost.** A logged result changes, so it needs version 5.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "leases/operations/causes.h"
 #include "leases/operations/failures.h"
 #include "leases/operations/relay.h"
 
@@ -139,6 +140,10 @@ void GangCall::on_state(const Reply& reply, bool confirms) {
 void GangCall::retry_or_give_up(void (GangCall::*step)(Instant), Instant now) {
   Reply failure = *std::exchange(failure_, std::nullopt);
   failure.ended = now;
+  if (const auto* failed = failure.as<leases::Failed>();
+      failed != nullptr && cause_of(*failed) == leases::Cause::kGangCleared) {
+    return give_up(done_with(leases::Busy{}, now));
+  }
   const bool is_final = !key_retry_.bears(failure, until_) && failure.outcome == Outcome::kDone &&
                         failure.as<leases::Busy>() == nullptr;
   if (is_final || failure.abandoned || !may_wait(now)) return give_up(std::move(failure));

@@ -205,7 +205,7 @@ class Records(WithGateway):
         self.assertEqual(get("/v1/get?name=c++")["holder_count"], 1)
 
     def test_the_retries_of_a_large_put_leave_no_parts_behind(self):
-        """The room for parts takes 12 of them, and parts that stayed would lapse only after 10 s."""
+        """The room for parts takes 12 of them. Any that stayed would lapse only after 10 s."""
         self.must("set-space", "s", "--max-bytes", "2097152")
         key = new_key()
         for _ in range(14):

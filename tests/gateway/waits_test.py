@@ -3,6 +3,7 @@
 import re
 import signal
 import time
+import unittest
 from http.client import HTTPConnection
 
 from calling import LONG, Answer, Caller, WithGateway, new_key
@@ -99,6 +100,27 @@ class Waits(WithGateway):
             call.must("renew", handle=won["handle"])
             call.must("release", handle=won["handle"])
             self.assertEqual(Answer(waits[1].getresponse()).status, 200)
+
+    def test_a_gang_whose_queue_is_cleared_is_busy_and_keeps_its_lease(self) -> None:
+        self.must("set-principal", "default", "--admin", "")
+        self.call.must("acquire", name="member", ttl_ms=LONG)
+        job = self.call.must("acquire", name="job", ttl_ms=LONG)["handle"]
+        wait = self.call.send("acquire-gang", handle=job, names=["member"], wait_ms=LONG)
+        self.addCleanup(wait.close)
+        self.call.await_waiters("member", 1)
+        self.must("revoke", "member", "--waiters")
+        self.assertEqual(Answer(wait.getresponse()).verdict, (409, "busy", "not_executed"))
+        self.call.must("renew", handle=job)
+
+    @unittest.expectedFailure
+    def test_a_gangs_wait_ends_at_its_principals_max_wait(self) -> None:
+        call = self.caller_for("hasty", "--hold", "", "--max-wait", "1s")
+        self.call.must("acquire", name="member", ttl_ms=LONG)
+        job = call.must("acquire", name="job", ttl_ms=LONG)["handle"]
+        wait = self.background.submit(
+            call, "acquire-gang", handle=job, names=["member"], wait_ms=LONG
+        )
+        self.assertEqual(wait.result(timeout=5)["code"], "busy")
 
     def test_a_wait_whose_place_lapsed_while_its_gateway_was_paused_joins_again(self) -> None:
         process, call = self.start_gateway()

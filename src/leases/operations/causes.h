@@ -15,6 +15,7 @@ enum class Cause : std::uint8_t {
   kQuarantine,
   kKeyRevoked,
   kKeySuspended,
+  kGangCleared,  // Its wait is gone, and not its lease.
 };
 
 // Released clients cannot decode a new Reason, so the wire has these only as the start of a
@@ -23,6 +24,10 @@ enum class Cause : std::uint8_t {
   if (needs_finalize(failed)) return Cause::kNeedsFinalize;
   if (is_unsupported(failed)) return Cause::kMalformed;
   if (is_quarantined(failed)) return Cause::kQuarantine;
+  if (failed.reason == Failed::Reason::kGone &&
+      failed.message.starts_with("an operator has cleared the line")) {
+    return Cause::kGangCleared;
+  }
   if (failed.reason != Failed::Reason::kDenied) return Cause::kOther;
   if (failed.message.starts_with("this key was revoked")) return Cause::kKeyRevoked;
   return failed.message.starts_with("this key is suspended") ? Cause::kKeySuspended : Cause::kOther;

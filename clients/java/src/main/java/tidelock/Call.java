@@ -91,9 +91,14 @@ final class Call {
     endOfWait = Deadline.now().plus(ChronoUnit.CENTURIES.getDuration());
   }
 
-  /** Only an acquire takes nothing from anybody, so only it may be given back or asked for anew. */
+  /** Only an acquire takes nothing from anybody, so only it may be asked for anew. */
   static boolean isReversible(String path) {
     return path.equals("acquire");
+  }
+
+  /** No retry could collect what these have won, so it is given back if the call fails. */
+  static boolean isCancellable(String path) {
+    return path.equals("acquire") || path.equals("preempt");
   }
 
   TidelockException exit(TidelockException failure) {
@@ -173,7 +178,7 @@ final class Call {
 
   /** Nobody will ask again for what this request may have won, or may yet win. */
   private void cancel(String path, Map<String, ?> fields, Unclaimed.Key key) {
-    if (attempts > 0 && (path.equals("acquire") || path.equals("preempt"))) {
+    if (attempts > 0 && isCancellable(path)) {
       gateway.begin(post("cancel-" + path, fields, key)).closeAfter(gateway.retryFor);
     }
   }

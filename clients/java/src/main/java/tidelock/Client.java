@@ -226,14 +226,10 @@ public final class Client {
       throw TokenOrder.refusal();
     }
     boolean isHeld = false;
-    boolean givesBack = Call.isReversible(path);
     try {
       isHeld = lease.start(call, autoRenew);
-    } catch (InterruptedException interrupt) {
-      givesBack |= path.equals("preempt"); // As its cancellation would have.
-      throw interrupt;
     } finally {
-      if (!isHeld && givesBack) {
+      if (!isHeld && Call.isCancellable(path)) {
         gateway.sendUnawaited("release", Map.of("handle", grant.handle()));
       }
     }

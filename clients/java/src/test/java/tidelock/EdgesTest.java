@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import org.junit.Rule;
 import org.junit.Test;
@@ -89,6 +90,27 @@ public final class EdgesTest {
       }
       caller.interrupt();
       rival.acquire("edges/turn", LONG.waiting(Duration.ofSeconds(30))).close();
+    }
+  }
+
+  @Test
+  public void aPreemptionThatIsInterruptedInItsFirstRenewalGivesTheNameBack() throws Exception {
+    try (Wire wire = new Wire(URL)) {
+      Client slow = new Client(wire.url(), KEY, HttpClient.newBuilder(), FOREVER);
+      wire.answerDelayMs = 2100; // So the grant has under half of its TTL left, and is renewed.
+      wire.renewalsToSilence.set(Integer.MAX_VALUE);
+      Thread caller = new Thread(new FutureTask<>(
+          () -> slow.preempt("edges/preempted", Terms.ofTtl(Duration.ofSeconds(4)))));
+      CountDownLatch released = new CountDownLatch(1);
+      wire.onRequest = text -> {
+        if (text.startsWith("POST /v1/renew")) {
+          caller.interrupt();
+        } else if (text.startsWith("POST /v1/release")) {
+          released.countDown();
+        }
+      };
+      caller.start();
+      released.await();
     }
   }
 

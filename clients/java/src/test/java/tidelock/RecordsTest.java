@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.BeforeClass;
 import org.junit.Rule;
 import org.junit.Test;
@@ -29,11 +30,15 @@ public final class RecordsTest {
 
   @BeforeClass
   public static void addASpace() throws Exception {
-    String program = System.getenv("TIDELOCK_PROGRAM");
-    assertEquals(
-        0, new ProcessBuilder(program, "add-space", "java", "--timeout", "60s").start().waitFor());
     client = new Client(URL, KEY);
-    space = client.space("java");
+    space = addSpace("java", "--max-bytes=67108864");
+  }
+
+  private static Space addSpace(String name, String quota) throws Exception {
+    String program = System.getenv("TIDELOCK_PROGRAM");
+    assertEquals(0,
+        new ProcessBuilder(program, "add-space", name, quota, "--timeout=60s").start().waitFor());
+    return client.space(name);
   }
 
   private static String codeOf(ThrowingRunnable call) {
@@ -91,6 +96,29 @@ public final class RecordsTest {
       assertEquals(done.revision(), next.revision());
       assertEquals(10, next.changes().stream().filter(entry -> !entry.exists()).count());
       assertEquals(11, next.changes().size());
+    }
+  }
+
+  @Test
+  public void aListBeginsAgainIfItsHistoryGoes() throws Exception {
+    Space small = addSpace("java-small", "--max-bytes=2097152");
+    for (int i = 0; i < 10; i++) {
+      small.commit(new Commit().put("pages/" + i, new byte[60_000]));
+    }
+    FutureTask<Void> churn = new FutureTask<>(() -> {
+      for (int i = 0; i < 40; i++) {
+        small.commit(new Commit().put("pages/new", new byte[60_000]));
+      }
+      return null;
+    });
+    try (Wire wire = new Wire(URL)) {
+      wire.onRequest = text -> {
+        if (text.contains("&at=")) {
+          churn.run(); // Only once.
+        }
+      };
+      Client far = new Client(wire.url(), KEY, HttpClient.newBuilder(), Duration.ofSeconds(60));
+      assertEquals(11, far.space("java-small").list("pages/").records().size());
     }
   }
 

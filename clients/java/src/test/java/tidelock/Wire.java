@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Relays TCP to a gateway. A connection that it silences stays open, and passes nothing on. */
 final class Wire implements AutoCloseable {
@@ -25,6 +26,8 @@ final class Wire implements AutoCloseable {
   /** Further connections are silent, as at a full load balancer. */
   volatile int mostConnections = Integer.MAX_VALUE;
   volatile long answerDelayMs;
+  /** It is shown each piece of a request, before that passes. */
+  volatile Consumer<String> onRequest = text -> {};
   /** Each of these answers stops one byte short of its end. */
   final AtomicInteger answersToStall = new AtomicInteger();
   /** The connections that are silent, and that the client has not closed. */
@@ -72,6 +75,9 @@ final class Wire implements AutoCloseable {
       byte[] bytes = new byte[1 << 16];
       for (int size; (size = in.read(bytes)) > 0;) {
         String text = new String(bytes, 0, size, ISO_8859_1);
+        if (from == near) {
+          onRequest.accept(text);
+        }
         boolean isKeepAlive = text.startsWith("POST /v1/keep-alive");
         boolean isRenewal = isKeepAlive || text.startsWith("POST /v1/renew");
         if (isRenewal) {

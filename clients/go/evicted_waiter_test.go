@@ -2,6 +2,7 @@ package tidelock
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 	"time"
 )
@@ -48,4 +49,28 @@ func TestAnOfferThatAnEvictedWaiterWonIsGivenBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnEvictedWaiterKeepsItsPlaceThoughItsPrincipalHasNoRoomForAClient(t *testing.T) {
+	config := patient(t)
+	config.KeyFile = filepath.Join(t.TempDir(), "key")
+	operate(t, "add-principal", "go-guests", config.KeyFile, "--hold", t.Name(), "--max-clients", "2")
+	c, holder := connect(t, config), connect(t, config)
+	first := must(holder.TryAcquire(ctx, t.Name(), forAnHour))
+	wait := later(func() (*Lease, error) { return c.Acquire(ctx, t.Name(), forAnHour) })
+	eventually(t, func() bool { return inLoop(c, func() bool { return len(c.session.waiters) == 1 }) })
+
+	operate(t, "set-principal", "go-guests", "--max-clients", "1")
+	evicted := identityOf(c)
+	c.session.sayGoodbye(ctx) // A real eviction would take minutes.
+	eventually(t, func() bool {
+		c.session.do(func() {
+			for _, waiter := range c.session.waiters {
+				nudge(waiter.offer)
+			}
+		})
+		return identityOf(c) != evicted
+	})
+	failsAs(t, first.Release(ctx), nil)
+	failsAs(t, errOf(wait()), nil)
 }

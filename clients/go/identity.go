@@ -151,6 +151,8 @@ func handleUsedBy(op operation) (Handle, bool) {
 		return op.Ticket, true
 	case gangStep:
 		return op.Lease, true
+	case confirm:
+		return op.Waiter, true
 	}
 	return Handle{}, false
 }
@@ -182,8 +184,7 @@ func (s *session) mayFit(t *task) bool {
 // a whole stream has little room. The results of resolves are short.
 func shouldYieldNumber(refused *task) bool {
 	_, hasHandle := handleUsedBy(refused.op)
-	_, confirms := refused.op.(confirm)
-	return !hasHandle && !confirms && !mayOutliveALoss(refused.op) && refused.number-refused.acknowledged > maxInFlight
+	return !hasHandle && !mayOutliveALoss(refused.op) && refused.number-refused.acknowledged > maxInFlight
 }
 
 // mayOutliveALoss says whether `tidelock accept-loss` may give a barred write its effect, because one disk

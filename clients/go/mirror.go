@@ -231,7 +231,7 @@ func (m *Mirror) load() (*rangeStream, error) {
 	eachChange(<-gathered, holders.apply)
 	for err == nil && revisionAt(changes.wanted.After) < exactFrom {
 		var pieces []piece
-		pieces, err = changes.read(m.open, watchInterval)
+		pieces, err = changes.catchUp(m.open, watchInterval)
 		eachChange(pieces, holders.apply)
 	}
 	if err == nil {
@@ -248,7 +248,7 @@ func (m *Mirror) follow(changes *rangeStream) {
 		waiting, hurry := context.WithCancel(m.open)
 		m.mu.Lock()
 		if m.needed > m.revision {
-			step = changes.read // A quiet prefix hears of new revisions only now and then.
+			step = changes.catchUp
 		} else {
 			m.hurry = hurry
 		}

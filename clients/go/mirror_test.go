@@ -137,3 +137,26 @@ func TestAPageEndsAtAPieceOfAnotherState(t *testing.T) {
 	})
 	equal(t, len(must(page())), 2)
 }
+
+func TestASyncPullsABacklogInFewRequests(t *testing.T) {
+	c, network := behindRelay(t, patient(t))
+	prefix := fmt.Sprint("go/mirror/", randomOpaque(), "/")
+	mirror := must(c.Mirror(ctx, prefix))
+	defer mirror.Close()
+	names := make([]string, 4000) // They fill about 1,000 pieces.
+	for i := range names {
+		names[i] = fmt.Sprintf("%s%d/%s", prefix, i, strings.Repeat("x", 200))
+	}
+	other := connect(t, patient(t))
+	job := must(other.TryAcquire(ctx, t.Name(), long))
+	defer job.Release(ctx)
+	mirror.mu.Lock() // It falls behind, and then finds that a Sync is waiting.
+	must(job.AcquireGang(ctx, names))
+	mirror.needed = must(mirror.awaitOwedChanges(ctx)).Newest
+	before := network.requests.Load()
+	mirror.mu.Unlock()
+	must(mirror.Sync(ctx))
+	if sent := network.requests.Load() - before; sent > 500 {
+		t.Fatal("it took", sent, "requests")
+	}
+}

@@ -91,6 +91,7 @@ type rangeStream struct {
 	puller        puller
 	flows         bool // Otherwise it needs an ordinary read, which finds a frontend or says what is wrong.
 	wasHeard      bool // A pull has had some answer since the last read.
+	hasMore       bool // So the last piece that it gave has said.
 	floor         uint64
 	floorRevision Revision
 	readAt        Instant
@@ -161,9 +162,18 @@ func (s *rangeStream) takeIn() (pieces []piece) {
 		}
 	}
 	for next, ok := s.puller.take(); ok; next, ok = s.puller.take() {
-		pieces, s.wanted.After = append(pieces, next), next.Through
+		pieces, s.wanted.After, s.hasMore = append(pieces, next), next.Through, next.More
 	}
 	return pieces
+}
+
+// catchUp is like next, but does not wait for news, which a quiet range has only now and then. A read gives
+// just one piece, so a backlog is still pulled.
+func (s *rangeStream) catchUp(ctx context.Context, interval time.Duration) ([]piece, error) {
+	if s.hasMore {
+		return s.next(ctx, interval)
+	}
+	return s.read(ctx, interval)
 }
 
 // read is like next, but makes one ordinary read.
@@ -181,6 +191,7 @@ func (s *rangeStream) read(ctx context.Context, interval time.Duration) ([]piece
 		s.puller.roundTrip = least(Now().Sub(began), longestRoundTrip)
 	}
 	s.wanted.After, s.flows, s.floor, s.floorRevision = got.Through, true, s.open(), got.Newest
+	s.hasMore = got.More
 	s.closeAfter(idleStreamLasts)
 	s.puller.startAfter(got.Through)
 	return []piece{got}, nil

@@ -198,7 +198,7 @@ class Records(WithGateway):
             for operation in "list-records", "get-record", "watch-records":
                 refusal = get(f"/v1/{operation}?space=s&{query}")
                 self.assertEqual(refusal.verdict, (400, "invalid", "not_executed"))
-                self.assertRegex(refusal["message"], "%20.*%2B")
+                self.assertRegex(refusal["error"], "%20.*%2B")
         for query, key in ("key=a%20b", "a b"), ("key=a%2Bb", "a+b"), ("key_base64=YSA+", "a >"):
             self.assertEqual(get(f"/v1/get-record?space=s&{query}")["value"], key)
         self.call.must("acquire", name="c++", ttl_ms=LONG)

@@ -102,6 +102,7 @@ class RecordStore {
   [[nodiscard]] std::optional<CommitDeferred> deferral(const SpaceRow& space) const;
   Result finish(const SpaceRow& space, const RecordWrite::Finish& finish, const Leases& leases);
   void remove_parts(const SpaceRow& space, const RecordWrite::Finish& finish);
+  void make_room_for(const SpaceRow& space, const RecordWrite::Stage& stage);
   Result commit(const SpaceRow& space, const Commit& commit, const Leases& leases);
   [[nodiscard]] Effect effect_of(const SpaceRow& space, const Commit& commit) const;
   [[nodiscard]] std::optional<Failed> over_quota(const SpaceRow& space, const Effect& effect) const;

@@ -102,6 +102,7 @@ Entries from before release 0.5.0 use [older words](layout-and-names.md#old-word
 - [lanes](lanes.md): execution on several cores, with results that depend on the log alone.
 - [a-cheaper-router](a-cheaper-router.md): a fifth off the router, and why fetching for many slots at once gains nothing.
 - [cheaper-requests](cheaper-requests.md): what a fleet's mix costs the execution thread; refusals on the short path, and seats that are fetched for a whole batch.
+- [cluster-version-5](cluster-version-5.md): what version 5 changes, and how 0.5.0 was pinned.
 - [cluster-version-4](cluster-version-4.md): what version 4 changes: compact batches, results by place, and the MTU.
 
 ## Rival designs, built and measured

@@ -417,3 +417,18 @@ By a reader who wrote none of these. None was run for this.
 | `test_it_serves_while_its_leader_is_at_an_address…` | As strict: the same assertions. A new test has the old file, in which `status` now finds the replica. |
 | the checker's rules for another client's `Cancel`, and for a replica that is out of step | As in the reading above: the first is stricter, and the second slightly weaker. |
 | CI's fresh seeds are 200 that `src/` determines, where they were 500 at random | **Weaker** in number. A second run of one commit finds nothing new. |
+
+## The changes after 8d938d14
+
+Each was read by someone who did not write it.
+
+| change | verdict |
+|---|---|
+| `Disks.BytesThatAreOverwrittenDuringAnOutage…` | Stricter: the expected failure became ordinary tests, and what is still open has its own. |
+| the simulator's helpers for scrubs and repairs | As strict. |
+| `UntracedSeeds.SixFailovers…` | As strict. It names the trial's seeds, which no longer come up by chance. |
+| `LeaseCommands.WhySaysWhoHeld…` | **Weaker:** `last_renewed` is gone, with its check. `unrenewed_ms` then got an upper bound. |
+| `successor_test`, and the machine fuzzer's bound on rows | As strict. The bound doubles at version 5 by design, and each owner's rows are now counted exactly. |
+| `test_an_unknown_executor_needs…` | Stricter: a fence no longer admits the executor. |
+| `test_doubt_cancels_no_call_of_a_blocking_client` | As strict: the same context and assertions. Its job is submitted under `outside()`, since a block's job is now cancelled itself. |
+| the gateway's tests' caller | As strict. It writes a space as `%20`; a new test sends the bare `+`. |

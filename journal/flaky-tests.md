@@ -92,3 +92,17 @@ These did not fail again, so we changed nothing:
 | `rolling_upgrade` | A bug in the product: [`handover` and `failover` surveyed once](bugs/commands-in-an-election.md). | They wait for the election. |
 | `Planted.*` | The guess above was wrong. With `delay_ms` at 50 or 95 the wrong renewal showed as well as ever. But at 50 four other tests failed, among them the extra hour: the bench excuses a late expiry while no answer comes within 250 ms. | Their workloads and checks are unchanged. They run in the last stage, with eight cores each, and no longer among ten other clusters. |
 | `faults.retried_commands` | The lab's servers shared the launcher's process group. A paused process there did get SIGHUP when we made the launching shell exit. | Each server has a process group of its own. |
+
+## Stalls on purpose
+
+CI had refused a commit for one failure that no rerun showed. Running a test 20 times beside a CPU load finds little, because the kernel's scheduler soon runs a thread that wakes: the load slows everything evenly, and the races need one thread to stand while the others go on.
+
+So `make test-stalled` preloads a [library](../tests/stalls/stalls.cc) that holds threads up at random. One pass over 1,252 tests of real processes had three failures that plain runs had not shown.
+
+| test | cause | fix |
+|---|---|---|
+| the holders' test in a PID namespace | The exit of the holder ends its PID namespace, which can cut off the line that the test waited for. | The test was wrong, and is [replaced](changed-tests.md#the-changes-after-8d938d14). |
+| `Disks.DamageToALog…` | A stall above the lab's `failure_timeout` caused a failover that the test did not expect. | It runs with a timeout of 1 s. |
+| `Attacks.AnAcceptedLossIsObeyedOnly…` | One datagram got no reply. The cause is unknown: some 80 more runs passed. | None. |
+
+The other source of chance was seeds. The audit's and the upgrade's trials drew theirs at random, so a commit could pass once and fail next time. They now come from a hash of `src/`, as the simulator's do.

@@ -4,6 +4,9 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Commands
 
+- [why-misled](why-misled.md): `why` and `audit --name` said more than they knew.
+- [a-zone-with-every-proxy](a-zone-with-every-proxy.md): `status` said that such a zone could be lost.
+- [a-cordon-that-was-not-executed](a-cordon-that-was-not-executed.md): `accept-loss` made it take effect all the same.
 - [the-parser-guessed](the-parser-guessed.md): changed arguments, swallowed flags and octal tokens, and the one rule that replaced them.
 - [run-with-a-stalled-log](run-with-a-stalled-log.md): the command outlived its lease while the reaper closed a file.
 - [run-and-the-last-unmount](run-and-the-last-unmount.md): the command outlived its lease while the dying reaper unmounted a stalled volume.
@@ -30,6 +33,18 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Libraries
 
+- [an-etcd-lock-won-on-old-news](an-etcd-lock-won-on-old-news.md): two holders from `Lock` and `Campaign`.
+- [a-full-table-ended-etcds-leases](a-full-table-ended-etcds-leases.md): at `max_clients`, a restarted etcd front renewed no lease.
+- [an-idle-client-was-stranded](an-idle-client-was-stranded.md): an etcd front lost its leases once its first addresses were gone.
+- [one-live-address-was-not-enough](one-live-address-was-not-enough.md): the reply to a challenge left from the wrong port.
+- [probes-used-up-a-nats-ports](probes-used-up-a-nats-ports.md): each probe of a silent service took a new port.
+- [large-reads-filled-the-queue](large-reads-filled-the-queue.md): a page's slices counted as calls.
+- [large-commits-blocked-each-other](large-commits-blocked-each-other.md): parts that stayed, and a crowd of uploads of which none was whole.
+- [a-cleared-gang-was-told-gone](a-cleared-gang-was-told-gone.md): `gone` for a live lease.
+- [a-synced-go-mirror-fell-behind](a-synced-go-mirror-fell-behind.md): a `Sync` replaced the stream by single reads.
+- [an-evicted-go-waiter-was-no-guest](an-evicted-go-waiter-was-no-guest.md): it lost its place at the limit of clients.
+- [kubernetes-candidates-were-no-rivals](kubernetes-candidates-were-no-rivals.md): a dead leader stayed for a minute of doubt.
+- [taken-over-after-a-loss](taken-over-after-a-loss.md): a false cause of doubt, still open.
 - [forked-jobs-shared-a-key](forked-jobs-shared-a-key.md): two jobs in new PID namespaces drew one key pair, and both got one lease.
 - [python-blocks-outlived-their-leases](python-blocks-outlived-their-leases.md): nested blocks, second blocks, retries and copies.
 - [released-under-a-thread](released-under-a-thread.md): a Python block that was cancelled for doubt freed its name before its `safe_until`.
@@ -114,6 +129,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Lease rules and the trail
 
+- [a-gang-that-ended-as-it-was-granted](a-gang-that-ended-as-it-was-granted.md): every replica crashed, and again at each restart.
+- [what-had-ended-still-counted](what-had-ended-still-counted.md): quotas counted what the same request had ended.
 - [a-preemptor-beside-its-victim](a-preemptor-beside-its-victim.md): a preemptor of a semaphore was granted while its victim still believed.
 - [a-token-and-a-kept-name](a-token-and-a-kept-name.md): `preempt` with a token was busy for a name that nobody held.
 - [a-dead-keys-reservation](a-dead-keys-reservation.md): a revoked key's preemptor kept a free name for 31 s.
@@ -150,6 +167,9 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Gateway and Java
 
+- [a-space-in-a-key-read-as-absent](a-space-in-a-key-read-as-absent.md): a bare `+` could mean two keys.
+- [a-cancelled-wait-was-granted-after-a-pause](a-cancelled-wait-was-granted-after-a-pause.md): a recorded pause was replayed to its cancellation.
+- [javas-watch-began-late](javas-watch-began-late.md): a watch after revision 0 missed changes, and a list did not begin again.
 - [javas-silent-doubt](javas-silent-doubt.md): under a limit on threads, Java lost its leases and `inDoubt()` never said so.
 - [javas-silent-connections](javas-silent-connections.md): a paused gateway or dead connections ended Java's leases, and half an answer hung a call.
 - [javas-calls-forgot-their-effects](javas-calls-forgot-their-effects.md): a renewal that ran said it had not, a release undid a hand-off, and a stale grant was forgotten.
@@ -191,6 +211,14 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Disks and histories
 
+- [a-second-loss-went-back](a-second-loss-went-back.md): a second `accept-loss` overwrote the best disk.
+- [an-abandoned-loss-stopped-elections](an-abandoned-loss-stopped-elections.md): one replaced disk kept the others from electing a leader.
+- [a-loss-with-many-records](a-loss-with-many-records.md): `accept-loss` could not finish.
+- [a-stale-backup-that-looked-current](a-stale-backup-that-looked-current.md): a backup from a cut-off zone.
+- [the-wait-ignored-anchors](the-wait-ignored-anchors.md): an etcd lock had a second holder after a loss.
+- [a-corrected-wait-was-ignored](a-corrected-wait-was-ignored.md): a second `shorten-wait` exited 0 and did nothing.
+- [damage-in-an-outage](damage-in-an-outage.md): no replica mended its files until the group served.
+- [no-parking-without-a-sequencer](no-parking-without-a-sequencer.md): a clean stop cost a vote that the group needed.
 - [a-second-set-of-disks](a-second-set-of-disks.md): one disk of an earlier `init` ended saved leases, and a new cluster repeated token 1.
 - [images-of-a-founder](images-of-a-founder.md): images of unused disks skipped a new cluster's wait.
 - [restore-forgot-a-longer-ttl](restore-forgot-a-longer-ttl.md): going back to an earlier backup gave a lease two holders.
@@ -274,6 +302,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Failure detection
 
+- [an-exit-that-never-happened](an-exit-that-never-happened.md): a sequencer that ran was said to have exited.
+- [reads-that-voided-challenges](reads-that-voided-challenges.md): an idle spare made a controller look silent.
 - [stranded-clients](stranded-clients.md): clients that could reach only the standby were not served. Their calls now take a detour.
 - [adding-a-sequencer](adding-a-sequencer.md): the session flapped between the old sequencer and the new, and leases expired.
 - [disk-that-cannot-vote](disk-that-cannot-vote.md): a new disk beside a slow one made the group fail over for ever.
@@ -306,6 +336,10 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Operations
 
+- [an-old-proxy-passed-as-healthy](an-old-proxy-passed-as-healthy.md): it refused all records after `upgrade finalize`.
+- [a-replaced-machine-passed-for-its-successor](a-replaced-machine-passed-for-its-successor.md): to spares, and with `multicast` to the sequencer.
+- [a-new-member-that-missed-a-move](a-new-member-that-missed-a-move.md): its file was from before `replace`.
+- [multicast-on-the-wildcard-address](multicast-on-the-wildcard-address.md): the group was on the default route's interface.
 - [multicast-and-new-interfaces](multicast-and-new-interfaces.md): a multicast cluster stopped for good after `ifdown; ifup`.
 - [false-health](false-health.md): `wait-healthy` approved stops that took the service down.
 - [exit-with-a-stalled-log](exit-with-a-stalled-log.md): a server whose log was stalled never exited.

@@ -33,3 +33,5 @@ Nothing records the date or the TTL of a lease's last renewal. `unrenewed_ms` is
 | A date in each claim | A renewal writes one cache line, which is full, and a snapshot in progress keeps only its old deadline. This would slow the commonest request. |
 | The last few outages in the machine's state, to turn lease time into dates | Lanes run behind the router, so each would need its own copy, fed by every batch. It does nothing for the TTL. |
 | An action in the log for each outage | Only principals that may read everything can list actions, and a flapping link would push out the operators' own. |
+
+A watcher of a gang's member misses a holder that came and went before the member followed (K15). A member goes straight to its gang's present state, so the brief holder never has a token on it, and a change needs one. To issue those tokens late, a gang would have to keep each owner until every member had followed, with no bound on their number. Nobody has tried that. `DeferredChanges.AWatcherOfAMemberHears…` is expected to fail.

@@ -2,7 +2,9 @@
 #include <deque>
 #include <random>
 
+#include "leases/operations/failures.h"
 #include "leases/streams/streams.h"
+#include "support/known_issue.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -263,6 +265,29 @@ TEST_F(DeferredChanges, AWaitingGangLeavesItsQueuesWhenItsLeaseIsHandedOff) {
   job.step(GangStep::Cancel{});
   service.pass(100ms);
   EXPECT_TRUE(is<Granted>(cat.try_acquire("b")));
+}
+
+TEST_F(DeferredChanges, AWatcherOfAMemberHearsOfARedeemerThatReleasesAtOnce) {
+  Job job(ada, "job", machines(5000));
+  ASSERT_EQ(win(job, "job").size(), 5000);
+  const Token ticket = as<Transferred>(ada.write(Transfer{job.lease, {9}})).ticket;
+  const Token token = as<Granted>(neighbour.write(Redeem{{ticket, {9}}, {10}, 1min})).token;
+  neighbour.release({token, {10}});
+  service.pass(1s);
+  const auto holders_of = [&](const Bytes& name) {
+    return std::ranges::count(told_of(name), Event::kGranted, &Told::event);
+  };
+  ASSERT_EQ(holders_of("job"), 2);
+  KNOWN_ISSUE(holders_of("m/999") == 2);
+}
+
+TEST_F(DeferredChanges, AGangIsToldThatAMemberWasPreempted) {
+  Job job(ada, "job", {"a", "b"});
+  ASSERT_EQ(win(job, "job").size(), 2);
+  bob.write(Preempt{{"b", bob.new_secret(), {1s}, 1min}});
+  const Failed told = as<Failed>(ada.write(Renew{job.lease}));
+  ASSERT_EQ(told.reason, Failed::Reason::kRevoked);
+  KNOWN_ISSUE(is_preempted(told));
 }
 
 TEST_F(DeferredChanges, EveryAdopterOfAGangIsShownWhateverFollowsAtOnce) {

@@ -11,6 +11,8 @@ The client's library needed no change, since it shows the handles of whatever wa
 
 **Rejected.** To show one anchor's id. It proves no more, since any writer may renew any anchor, and a batch of 80 dead ones would cost 80 round trips. And a new request, which every frontend would have to learn.
 
+**Wrong guess.** The first version named the space in the handle's secret. It passed its unit test, and failed on real processes, since a frontend hashes every secret.
+
 **Cost.** Such a registration looks through all the spaces, of which there are at most 1,000. A front that is a guest can also write records, as every guest could. Below version 5 the bug remains.
 
-**Test.** `AnchorStory.AWriterThatComesToRenewOneIsAGuest…`.
+**Tests.** `AnchorStory.AWriterThatComesToRenewOneIsAGuest…`, and `operators.full_front` on real processes.

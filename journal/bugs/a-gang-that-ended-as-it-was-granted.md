@@ -23,7 +23,11 @@ So every unit test and the [fuzzer](../../tests/machine_fuzzer/README.md) fail t
 
 **No other result changes.** `tests/machine_fuzzer/compare` ran the same logs through this machine and 0.5.0's own code, and compared every answer, every running fingerprint, and the whole state after every eighth slot.
 
-@COMPARE@
+| cluster version | logs of 2,500 batches | the same throughout | the same until 0.5.0 crashes | differ |
+|---|---|---|---|---|
+| 4 | 600 | 489 | 111 | 0 |
+| 3 | 150 | 150 | 0 | 0 |
+| 2 | 100 | 100 | 0 | 0 |
 
 **A crash is now named.** No report of machine-2 named a request, and `status` showed only silent replicas. The crash line now has the gang's name and its principal, also outside a request.
 A thread of the dying replica tells the sequencers the slot, and `status` says which replicas crashed there. A note in the data directory was rejected: only a restart reads it, and that dies again in milliseconds.

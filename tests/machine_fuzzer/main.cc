@@ -109,7 +109,10 @@ class Run {
 
   void accept_loss() {
     Limits limits = mix_.limits;
-    limits.counts_from = state().registrar.revision().value + 1 + dice_.below(1000);
+    // A real one is the date, which is ahead of the clients' ids too.
+    limits.counts_from =
+        std::max(state().registrar.revision().value, state().clients.last_id().value) + 1 +
+        dice_.below(1000);
     limits.grants_from = dice_.one_in(3) ? 0ms : dice_.millis(300);
     Holds holds{.serial = fresh_serial(log_.size(), 1), .config = config_};
     for (std::size_t left = dice_.below(4); left > 0; --left)

@@ -1,5 +1,5 @@
 # Debian's own Python, which is the one that has its python3-selenium.
-foreach(subject access audit elections exit_codes files hardening holders json manifests manual mistakes mounts page
+foreach(subject access audit elections exit_codes files full_front hardening holders json manifests manual mistakes mounts page
                 prometheus proxies ranges run_signals searches status stuck_cluster trail_gaps visitors)
   add_test(NAME operators.${subject} COMMAND ${apart} /usr/bin/python3 -B -m unittest ${subject}_test
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

@@ -47,8 +47,9 @@ struct TraitsOf {
 
 }  // namespace
 
+// The token names the space, since a frontend replaces every secret by its hash.
 Handle anchors_handle(ByteView space) {
-  return {kAnchorsToken, {XXH3_64bits(space.data(), space.size())}};
+  return {{kFirstAnchorsToken.value | XXH3_64bits(space.data(), space.size())}};
 }
 
 Traits traits_of(const Operation& operation) { return std::visit(TraitsOf{}, operation); }

@@ -26,7 +26,7 @@ struct Traits {
 // An anchor has no handle, since any writer of its space may renew it. So its renewal presents this
 // one, which no claim has. From cluster version 5 on, it is live while that space has an anchor.
 [[nodiscard]] Handle anchors_handle(ByteView space);
-inline constexpr Token kAnchorsToken{~std::uint64_t{0}};
+inline constexpr Token kFirstAnchorsToken{std::uint64_t{1} << 63};
 
 // A Relay or a Conditional has the traits of the operation that it wraps.
 [[nodiscard]] Traits traits_of(const Operation& operation);

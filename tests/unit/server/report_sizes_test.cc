@@ -58,6 +58,7 @@ std::size_t size_of(const Report& report) {
 TEST(ReportSizes, TheLargestOfASequencerFits) {
   SequencerReport report;
   report.controllers.resize(config::kMaxControllers);
+  report.crashes.resize(nopaxos::kMaxReplicas);
   inflate(report);
   report.frontend = busy_frontend();
   report.proxies = std::numeric_limits<std::uint64_t>::max();

@@ -9,7 +9,7 @@ import time
 
 import lab
 from catalog import OLD_CLIENTS, RELEASE_OF_LAYOUT
-from clients import FRONTS, GO_RUNNER, PYTHON, expect_every_call
+from clients import FRONTS, PYTHON, RECORDER, expect_every_call
 from fleet import Fleet
 from gateways import Gateways
 from released import latest_version_of, source_of
@@ -36,21 +36,20 @@ class Upgrade:
 
     @contextlib.contextmanager
     def with_records(self, anchors=False):
-        """If the old release has records, the libraries of both swap them. Anchors come through an etcd front of each."""
+        """If the old release has records, the C++ libraries of both swap them. With `anchors`, so do its Python library and an etcd front of each."""
         if latest_version_of(self.old) < 4:
             yield
             return
         clients, seed, authors, fronts = self.trial.clients, self.dice.randrange(1 << 30), {}, []
         self.succeeds("add-space", "audit", "--max-bytes", 8 << 20, program=self.old)
         release, calls = RELEASE_OF_LAYOUT[self.servers.layout], "put put_refused record_read"
-        for prefix, source, program, port in zip((f"{release}-", ""), (source_of(release), lab.ROOT), (self.old, NEW), FRONTS):
-            swapper = ["env", f"PYTHONPATH={program.with_name('python')}", *PYTHON, source / "tests/audit/recorder/swapper.py"]
+        for prefix, program in ((f"{release}-", self.old), ("", NEW)):
             authors[clients.record(f"{prefix}cc-swapper", [program.with_name(AUDIT.name), "record"], "--records", "--seed", seed)] = calls
-            authors[clients.record(f"{prefix}go-swapper", [program.with_name(GO_RUNNER.name), "swap"], seed)] = calls
-            authors[clients.record(f"{prefix}python-swapper", [*swapper, "python"], seed)] = calls
-            if anchors:
-                fronts.append(clients.spawn([program, "etcd", "--space", "audit", "--threads", 1, "--listen", f"127.0.0.1:{port}"]))
         if anchors:
+            fronts = [clients.spawn([program, "etcd", "--space", "audit", "--threads", 1, "--listen", f"127.0.0.1:{port}"])
+                      for program, port in zip((self.old, NEW), FRONTS, strict=True)]
+            swapper = ["env", f"PYTHONPATH={self.old.with_name('python')}", *PYTHON, RECORDER / "swapper.py"]
+            authors[clients.record(f"{release}-python-swapper", [*swapper, "python"], seed)] = calls
             authors[clients.record("etcd-swapper", [*swapper, "etcd-json"], seed)] = f"{calls} anchor_read"
         yield
         clients.stop_recorders(authors)

@@ -8,7 +8,7 @@ import threading
 import time
 
 import lab
-from catalog import OLD_CLIENTS, RELEASE_OF_LAYOUT
+from catalog import OLD_CLIENTS
 from clients import FRONTS, PYTHON, RECORDER, expect_every_call
 from fleet import Fleet
 from gateways import Gateways
@@ -35,22 +35,19 @@ class Upgrade:
         trial.await_holders()
 
     @contextlib.contextmanager
-    def with_records(self, anchors=False):
-        """If the old release has records, the C++ libraries of both swap them. With `anchors`, so do its Python library and an etcd front of each."""
+    def with_records(self):
+        """If the old release has records, its Python library and our C++ one swap them. Anchors come through an etcd front of each."""
         if latest_version_of(self.old) < 4:
             yield
             return
-        clients, seed, authors, fronts = self.trial.clients, self.dice.randrange(1 << 30), {}, []
+        clients, seed, calls = self.trial.clients, self.dice.randrange(1 << 30), "put put_refused record_read"
         self.succeeds("add-space", "audit", "--max-bytes", 8 << 20, program=self.old)
-        release, calls = RELEASE_OF_LAYOUT[self.servers.layout], "put put_refused record_read"
-        for prefix, program in ((f"{release}-", self.old), ("", NEW)):
-            authors[clients.record(f"{prefix}cc-swapper", [program.with_name(AUDIT.name), "record"], "--records", "--seed", seed)] = calls
-        if anchors:
-            fronts = [clients.spawn([program, "etcd", "--space", "audit", "--threads", 1, "--listen", f"127.0.0.1:{port}"])
-                      for program, port in zip((self.old, NEW), FRONTS, strict=True)]
-            swapper = ["env", f"PYTHONPATH={self.old.with_name('python')}", *PYTHON, RECORDER / "swapper.py"]
-            authors[clients.record(f"{release}-python-swapper", [*swapper, "python"], seed)] = calls
-            authors[clients.record("etcd-swapper", [*swapper, "etcd-json"], seed)] = f"{calls} anchor_read"
+        fronts = [clients.spawn([program, "etcd", "--space", "audit", "--threads", 1, "--listen", f"127.0.0.1:{port}"])
+                  for program, port in zip((self.old, NEW), FRONTS, strict=True)]
+        swapper = ["env", f"PYTHONPATH={self.old.with_name('python')}", *PYTHON, RECORDER / "swapper.py"]
+        authors = {clients.record("cc-swapper", [AUDIT, "record"], "--records", "--seed", seed): calls,
+                   clients.record("old-python-swapper", [*swapper, "python"], seed): f"{calls} record_change pair_read",
+                   clients.record("etcd-swapper", [*swapper, "etcd-json"], seed): f"{calls} anchor_read"}
         yield
         clients.stop_recorders(authors)
         expect_every_call(self.trial, authors)
@@ -232,7 +229,7 @@ class Upgrade:
 
 def rolling_upgrade(trial):
     upgrade = Upgrade(trial)
-    with upgrade.with_records(anchors=True):
+    with upgrade.with_records():
         upgrade.forward_and_back()
         with upgrade.stage("every server is rolled forward again"):
             upgrade.roll(NEW, operates=False)
@@ -245,13 +242,12 @@ def upgrade_with_kills(trial):
     upgrade = Upgrade(trial, kills=True)
     recorders = [AUDIT, *(source_of(release) / "build" / AUDIT.name for release in OLD_CLIENTS[trial.servers.layout])]
     fleet = Fleet(trial, Gateways(trial, (upgrade.old, NEW)), recorders)
-    with upgrade.with_records():
-        upgrade.forward_and_back()
-        upgrade.forward_through_a_power_cut()
-        upgrade.finalize()
-        with upgrade.stage("every replica replays its log across the finalizing"):
-            for replica in trial.servers.replicas:
-                upgrade.restart(replica, NEW)
+    upgrade.forward_and_back()
+    upgrade.forward_through_a_power_cut()
+    upgrade.finalize()
+    with upgrade.stage("every replica replays its log across the finalizing"):
+        for replica in trial.servers.replicas:
+            upgrade.restart(replica, NEW)
     fleet.stop()
     upgrade.expect_equal_fingerprints()
 

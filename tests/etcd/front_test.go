@@ -191,8 +191,7 @@ func TestAFrontWithNoClusterRefusesAndThenRecovers(t *testing.T) {
 	f := c.startFront("--timeout", "3s")
 	client := connect(t, f.url)
 	must(connect(t, c.Etcd).Put(ctx, "a", "1"))
-	health := func() int { return must(http.Get(f.url + "/health")).StatusCode }
-	eventually(t, "it was healthy", func() bool { return health() == 200 })
+	eventually(t, "it was healthy", func() bool { return f.health() == 200 })
 	strict := client.Watch(clientv3.WithRequireLeader(ctx), "a", clientv3.WithCreatedNotify())
 	resuming := client.Watch(ctx, "a", clientv3.WithRev(must(client.Get(ctx, "a")).Header.Revision+1))
 	<-strict
@@ -209,8 +208,8 @@ func TestAFrontWithNoClusterRefusesAndThenRecovers(t *testing.T) {
 	}
 	ended := <-strict
 	expectError(t, rpctypes.ErrNoLeader)(nil, ended.Err())
-	expect(t, "its health", health(), 503)
-	expectError(t, rpctypes.ErrTimeout)(pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("a")}))
+	expect(t, "its health", f.health(), 503)
+	expectError(t, rpctypes.ErrNoLeader)(pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("a")}))
 	expect(t, "a serializable read", string(must(client.Get(ctx, "a", clientv3.WithSerializable())).Kvs[0].Value), "1")
 
 	resume()
@@ -267,6 +266,35 @@ func TestTheLockServiceSharesAQueueWithGosMutex(t *testing.T) {
 	expect(t, "a rival's try", held.TryLock(ctx), concurrency.ErrLocked)
 	must(client.Delete(ctx, key))
 	expectError(t, concurrency.ErrSessionExpired)(nil, <-expired)
+}
+
+// The waiter's front learns of the unlock several pages before it learns that the waiter's key is gone.
+func TestTheLockServiceGrantsNothingOnOldNews(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	slow := c.startFront("--timeout", "60s")
+	client, delayed := connect(t, c.Etcd), connect(t, slow.url).ActiveConnection()
+	service := lpb.NewLockClient(client.ActiveConnection())
+	for name, contend := range map[string]func(name []byte, lease int64) (any, error){
+		"lock": func(name []byte, lease int64) (any, error) {
+			return lpb.NewLockClient(delayed).Lock(ctx, &lpb.LockRequest{Name: name, Lease: lease})
+		},
+		"election": func(name []byte, lease int64) (any, error) {
+			return epb.NewElectionClient(delayed).Campaign(ctx, &epb.CampaignRequest{Name: name, Lease: lease})
+		},
+	} {
+		held, lease := must(service.Lock(ctx, &lpb.LockRequest{Name: []byte(name)})), must(client.Grant(ctx, 600)).ID
+		ended := make(chan error)
+		go func() { _, err := contend([]byte(name), int64(lease)); ended <- err }()
+		eventually(t, "the waiter joined", func() bool { return count(ctx, client, name+"/") == 2 })
+		must(pb.NewKVClient(delayed).Put(ctx, &pb.PutRequest{Key: []byte("after the join")}))
+		pause(t, slow.Process.Pid)
+		must(service.Unlock(ctx, &lpb.UnlockRequest{Key: held.Key}))
+		fill(ctx, client, 1000, func(i int) string { return fmt.Sprint("other/", i) }, "")
+		must(client.Revoke(ctx, lease))
+		must(service.Lock(ctx, &lpb.LockRequest{Name: []byte(name)}))
+		signal(slow.Process.Pid, syscall.SIGCONT)
+		expectError(t, concurrency.ErrSessionExpired)(nil, <-ended)
+	}
 }
 
 // A first try that was delayed joins after its retry, and its front hears late that it was cancelled.

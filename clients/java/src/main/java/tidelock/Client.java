@@ -229,7 +229,7 @@ public final class Client {
     try {
       isHeld = lease.start(call, autoRenew);
     } finally {
-      if (!isHeld && Call.isReversible(path)) {
+      if (!isHeld && Call.isCancellable(path)) {
         gateway.sendUnawaited("release", Map.of("handle", grant.handle()));
       }
     }

@@ -1,0 +1,18 @@
+# A failed `Lock` stayed in the queue
+
+**Found by:** independent tests of the etcd front (etcd-6, public-5, design-2).
+
+**How it showed.** A `Lock` failed, because its front was cut off for 17 s, or because its deadline passed while its connection lost packets. Its key stayed, got the lock, and blocked everybody for as long as the lease lived.
+
+**Cause.** The front ended the wait because the cluster was silent, and then tried once to withdraw the key, through the same silence. It ignored `grpc-timeout`. A put whose answer was lost was never withdrawn at all.
+
+**Fix.** A withdrawal follows a barrier, and is repeated until the key is gone or is another call's. A stopping front waits for it. Every call ends at its caller's deadline. A waiter also watches its own key, so it fails as soon as its lease ends.
+
+We first meant to withdraw after an unknown put by looking at the key. That is unsafe: if our put was lost, the key may be a retry's, which holds the lock. Only the put's revision tells them apart.
+So the front goes on resolving that put after the caller has been told of a timeout.
+
+**Tests.** `TestAWaitThatAnOutageEndsLeavesTheQueueAfterwards`, `TestAWaitEndsWithItsLeaseOrItsCallersDeadline`.
+
+**Cost.** A barrier for each withdrawal, a timer for each call that has a deadline, and a second watcher for each waiter.
+
+**What is left.** The key stays if the front dies first, as it does with an etcd member. So it does if the cluster has forgotten the front's client before that put is resolved.

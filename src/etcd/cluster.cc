@@ -72,6 +72,12 @@ const Status* Cluster::explain(const client::Reply& reply) {
     return refuse(error::kTooManyRequests, "the space is over its rate; see `tidelock set-space`");
   }
   const auto* failed = reply.as<leases::Failed>();
+  // A write that waited for a registration has that one's refusal.
+  if (const auto* refusal = reply.result ? std::get_if<leases::Failed>(&*reply.result) : nullptr;
+      reply.outcome == client::Outcome::kNotExecuted && refusal != nullptr &&
+      refusal->reason == Reason::kFull) {
+    return refuse(error::kTooManyRequests, refusal->message);
+  }
   if (failed == nullptr) {
     const bool may_have_effect = reply.outcome != client::Outcome::kNotExecuted;
     return refuse(error::kTimedOut, reader_->explain_silence(may_have_effect).message);

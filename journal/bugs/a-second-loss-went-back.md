@@ -28,10 +28,14 @@ The list and the file now also have each change of a space and of a rival time, 
 | **The prefix's last no-op, and its digest** | Chosen. Any slot below the origin is a valid last no-op, and the digest only has to be random. |
 | List the differences of a disk that cannot be compared | Its deletes show only against the source's whole state, and a tail moves at about 7 MB a second. A refusal loses nothing. |
 
-A first snapshot of 0.5.0 names no log. It supersedes the disks that its run weighed, which show by their generations. Beside any other disk with records, the command refuses.
+A first snapshot of 0.5.0 names no log, so it cannot be compared with one. A snapshot that is not the source also passes on the anchors that it waits out, since the log that had them is gone (review-b5).
 
-**Costs.** One more manual step if a disk of another history has records. A command of 0.5.0 refuses a tail that has a rival time, and still ranks disks as it did. A source that had led may keep a rival time from its tail, so that write is [never reported as not executed](a-cordon-that-was-not-executed.md).
+**Costs.** One more manual step if a disk of another history has records. New replicas do not obey the `accept-loss` of 0.5.0, and a replica of 0.5.0 that has data must first be restarted on this release.
+A source that had led may keep a rival time from its tail, so that write is [never reported as not executed](a-cordon-that-was-not-executed.md).
 
-**Tests.** `second_losses.py best-disk`, `overtaken`, `other-history` and `listed`; `DiskRank.*`.
+**Tests.** `second_losses.py best-disk`, `overtaken`, `other-history` and `listed`; `DiskRank.*`; `log_tails.py earlier-release`; `second_losses.py anchor`.
 
-**A wrong guess.** The independent test's `cut` case passed as soon as the others' orders were renewed, because they then finished the first run by themselves. It never reached the ranking. `best-disk` kills every server between the runs.
+**Wrong guesses.** We let a first snapshot of 0.5.0 supersede any disk whose generation differed from its own record, since a run draws new ones for the disks that it weighs. But a stale source also has an old generation for a disk that was admitted later, and an independent test lost 500 records that way (review-b4).
+We also left the mixed releases working. The ranking is in the command and the count of anchors in the source, so an old one of either brought its bug back (review-b1, review-b2).
+
+The independent test's `cut` case passed as soon as the others' orders were renewed, because they then finished the first run by themselves. It never reached the ranking. `best-disk` kills every server between the runs.

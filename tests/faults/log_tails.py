@@ -228,8 +228,8 @@ def second_attempt() -> None:
 
 
 def earlier_release() -> None:
-    """Neither a replica nor a command of 0.4.0 knows of tails. But such a replica can read the first snapshot."""
-    old = program_of("0.4.0")
+    """Neither a replica nor a command of an earlier release keeps all that the disks have. But such a replica can read the first snapshot."""
+    old = program_of(os.environ["RELEASE"])
     site = Site(max_ttl="1s", program=old)
     desk, survivor = site.desk, site.replicas[2]
     site.restart([survivor])
@@ -247,7 +247,7 @@ def earlier_release() -> None:
     if not ignored:
         verdict(False, f"the old command exited {run.returncode} {last_line(run.stderr)}")
     accept_loss(desk)
-    survivor.stop(signal.SIGTERM)  # Only replicas of 0.4.0 are left to answer.
+    survivor.stop(signal.SIGTERM)  # Only replicas of that release are left to answer.
     shown = desk.must("get", name, "--json")
     verdict(refused and '"cordon' in shown, f"refused beside the old replica: {refused}; {shown}")
 

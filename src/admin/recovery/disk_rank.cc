@@ -26,12 +26,6 @@ bool has_served_since(const ReplicaReport& replica, const ReplicaReport& first) 
          (its.session.opened_at <= its.hard_state.sync_point || has_unknown_extent(first));
 }
 
-// An accepted loss draws a new generation for each replica that it weighs.
-bool has_weighed(const ReplicaStatus& first, std::uint8_t place, const ReplicaReport& replica) {
-  return !is_first_snapshot(replica) &&
-         replaces(first.hard_state.generations, place, replica.status.hard_state.generation);
-}
-
 }  // namespace
 
 nopaxos::Extent extent_of(const ReplicaReport& replica) {
@@ -67,7 +61,7 @@ bool supersedes(const ClusterStatus& status, std::uint8_t source, std::uint8_t o
   const nopaxos::Extent theirs = extent_of(report);
   if (theirs.slot == Slot{}) return true;
   if (are_kin(ours.birth, theirs.birth)) return theirs.slot <= ours.slot;
-  if (has_unknown_extent(best)) return has_weighed(best.status, other, report);
+  if (has_unknown_extent(best)) return false;
   if (has_unknown_extent(report) && has_served_since(best, report)) return true;
   // After an accepted loss slots count from its date, so this history began after that one ended.
   return report.status.session.resumed.value < ours.slot.value;

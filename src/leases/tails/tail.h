@@ -33,7 +33,7 @@ struct Tail {
   // An earlier attempt has replaced this log by a first snapshot, which no group has served from.
   // So `names` are all of its cordons, and whatever differs in `accounts` counts as mentioned.
   bool is_snapshot = false;
-  // The log's, and the staged parts of that state; or all the records of such a first snapshot.
+  // The log's, and the staged parts of that state; or the anchors that such a snapshot waits out.
   TailWrites records;
 };
 

@@ -13,7 +13,7 @@ namespace tidelock::leases {
 
 enum class FoundIn : std::uint8_t {
   kLog,
-  kSnapshot,  // The first of an earlier attempt, which has replaced a log.
+  kSnapshot,  // The first of an earlier attempt. Only release 0.5.0 reports its records.
   kLast = kSnapshot
 };
 

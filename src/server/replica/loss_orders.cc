@@ -55,7 +55,7 @@ void LossOrders::obey(const AcceptLoss& order, Instant now) {
   const nopaxos::ReplicaStatus before = replica_.status();
   const Slot origin = order.loss.origin;
   if (order.incarnation != before.incarnation) return;
-  if (!order.holds) {
+  if (order.holds.value_or(0) == 0) {
     if (std::exchange(refused_, origin) == origin) return;
     return log::warn("accept-loss refused", {{"why", "its release would drop confirmed writes"},
                                              {"advice", "run that of this replica's release"}});
@@ -149,10 +149,8 @@ void LossOrders::read_tail(Slot after, Instant now) {
     stop_machine_();
     leases::Tail tail =
         leases::tail_of_snapshot(machine_.cordons(), machine_.principals(), machine_.config());
-    // A source that is as far as this snapshot's own has the same records, or later ones.
-    const std::optional parent = nopaxos::made_from(replica_.log().tip());
-    if (!parent || parent->slot > after) {
-      tail.records.add(machine_.records().as_commits(), leases::FoundIn::kSnapshot);
+    for (const auto& [space, ttl] : machine_.anchor_waits()) {
+      tail.records.all.push_back({{space, leases::RecordWrite::GrantAnchor{{}, ttl}}});
     }
     attempt_.tail = wire::encode(tail);
     return;

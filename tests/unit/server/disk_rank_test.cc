@@ -15,7 +15,7 @@ constexpr Slot kLoss{9000};
 
 ReplicaReport log_up_to(std::uint64_t slot, std::uint64_t resumed = 5000,
                         nopaxos::Digest birth = kBirth) {
-  return {.status = {.hard_state = {.last_normal = {{1}}, .sync_point = {slot}, .generation = {1}},
+  return {.status = {.hard_state = {.last_normal = {{1}}, .sync_point = {slot}},
                      .session = {.opened_at = {1}, .resumed = {resumed}},
                      .birth = birth,
                      .end = {slot}}};
@@ -68,12 +68,9 @@ TEST(DiskRank, NoDiskSupersedesOneOfAnotherSet) {
   EXPECT_EQ(choice(log_up_to(70), first_snapshot(Extent{{8}, {5}})), std::pair(0, false));
 }
 
-TEST(DiskRank, AFirstSnapshotOfRelease05SupersedesOnlyTheDisksThatItsRunWeighed) {
-  ReplicaReport first = first_snapshot(std::nullopt);
-  first.status.hard_state.generations[0] = {1};
+TEST(DiskRank, AFirstSnapshotOfRelease05IsKnownToSupersedeNoLog) {
+  const ReplicaReport first = first_snapshot(std::nullopt);
   EXPECT_EQ(choice(log_up_to(50), first), std::pair(1, false));
-  first.status.hard_state.generations[0] = {2};
-  EXPECT_EQ(choice(log_up_to(50), first), std::pair(1, true));
   EXPECT_EQ(choice(log_up_to(50, 9500), first), std::pair(0, true));
   EXPECT_EQ(choice(first_snapshot(std::nullopt, {9900}), first), std::pair(0, false));
 }

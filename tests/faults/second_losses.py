@@ -3,6 +3,7 @@ import json
 import os
 import re
 import sys
+import urllib.request
 
 from lab import FOLDER, expect, heal, need, tidelock, verdict, within
 from separate_files import Machine, Site
@@ -171,6 +172,41 @@ def other_history() -> None:
     verdict(keys == ["only-there", "pending"], str(keys))
 
 
+def grants_anchor(ttl: int) -> bool:
+    """Through the etcd front."""
+    request = urllib.request.Request("http://127.0.0.1:2379/v3/lease/grant", json.dumps({"TTL": ttl}).encode())
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10) as answer:
+            return "ID" in json.load(answer)
+    except OSError:
+        return False
+
+
+def anchor() -> None:
+    """Only the first run's source knows of a long anchor, in its tail. The second run goes on from another disk."""
+    site = site_with_a_space()
+    desk, (halted, other, emptied) = site.desk, site.replicas
+    desk.must("set-principal", "default", "--admin", "jobs")
+    await_proof(desk)
+    halted.edit("[tuning]\n", f"[tuning]\nhalt_at_slot = {replicas_in(desk)[0]['end']}\n")  # From its next start.
+    await_proof(desk)
+    other.stop()
+    front = desk.spawn("etcd", "--space", "jobs")
+    need(within(30, lambda: grants_anchor(3000)), "no anchor")
+    front.kill()
+    await_proof(desk)
+    cut_power(site, [halted, other])
+    other.stop()
+    need(abandon_after_one_disk(site, "--destroyed", "replica-1") is halted, "the empty disk was the source")
+    halted.copy_from(emptied)
+    for machine in site.servers():
+        machine.start()
+    need("those that replica 1 knows" in offer(desk), "the first snapshot is the source again")
+    accept_loss(desk)
+    desk.must("shorten-wait", "--longest-ttl", "1s")
+    verdict(within(10, lambda: "some space grants no etcd lease" in desk.cli("status").stdout), desk.cli("status").stdout[:300])
+
+
 def cut_off_backup() -> None:
     """Only one replica answers the machine that takes the backup."""
     site = site_with_a_space()
@@ -200,4 +236,4 @@ def cut_off_backup() -> None:
 
 {"best-disk": best_disk, "overtaken": overtaken, "listed": listed, "other-history": other_history,
  "slow-copy": lambda: slow_copy(False), "slow-copy-alone": lambda: slow_copy(True),
- "cut-off-backup": cut_off_backup}[sys.argv[1]]()
+ "anchor": anchor, "cut-off-backup": cut_off_backup}[sys.argv[1]]()

@@ -432,3 +432,7 @@ Each was read by someone who did not write it.
 | `test_an_unknown_executor_needs…` | Stricter: a fence no longer admits the executor. |
 | `test_doubt_cancels_no_call_of_a_blocking_client` | As strict: the same context and assertions. Its job is submitted under `outside()`, since a block's job is now cancelled itself. |
 | the gateway's tests' caller | As strict. It writes a space as `%20`; a new test sends the bare `+`. |
+| `tests/etcd`: fronts get `--timeout 10m` unless a test names one | A front now refuses after a fifth of its timeout, which a busy machine could cause. The tests of outages name their own, and `TestEtcdctl` has the default. |
+| `TestAFrontWithNoClusterRefusesAndThenRecovers` | It expects `no leader` for a read in the outage, in place of `request timed out`. |
+| `TestSeededRequestsGetEtcdsAnswersAndEvents` | Stricter: it no longer waits for a front to hear of a compaction. |
+| `SmallSpace.TheQuotaRaisesTheFloor…`, and the ledger of records | A compaction at the newest revision now draws a revision. |

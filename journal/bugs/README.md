@@ -34,6 +34,13 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 ## Libraries
 
 - [an-etcd-lock-won-on-old-news](an-etcd-lock-won-on-old-news.md): two holders from `Lock` and `Campaign`.
+- [a-stale-mirror-decided-etcds-answers](a-stale-mirror-decided-etcds-answers.md): no guard covered the floor, a watch's header or the key's rights.
+- [compacted-at-one-front-only](compacted-at-one-front-only.md): a stall beside a `Compact` left Patroni without failover.
+- [a-front-forgot-that-it-was-cut-off](a-front-forgot-that-it-was-cut-off.md): keep-alives came back to it, and leases expired.
+- [a-front-could-not-load-a-busy-space](a-front-could-not-load-a-busy-space.md): the floor overtook every list.
+- [a-failed-lock-stayed-in-the-queue](a-failed-lock-stayed-in-the-queue.md): its one withdrawal met the same outage.
+- [a-stopping-front-abandoned-puts](a-stopping-front-abandoned-puts.md): it served on after it had seen an idle instant.
+- [requests-that-stalled-or-misled-a-front](requests-that-stalled-or-misled-a-front.md): costly, deep and rounded ones.
 - [a-full-table-ended-etcds-leases](a-full-table-ended-etcds-leases.md): at `max_clients`, a restarted etcd front renewed no lease.
 - [an-idle-client-was-stranded](an-idle-client-was-stranded.md): an etcd front lost its leases once its first addresses were gone.
 - [one-live-address-was-not-enough](one-live-address-was-not-enough.md): the reply to a challenge left from the wrong port.

@@ -432,7 +432,12 @@ Each was read by someone who did not write it.
 | `test_an_unknown_executor_needs…` | Stricter: a fence no longer admits the executor. |
 | `test_doubt_cancels_no_call_of_a_blocking_client` | As strict: the same context and assertions. Its job is submitted under `outside()`, since a block's job is now cancelled itself. |
 | the gateway's tests' caller | As strict. It writes a space as `%20`; a new test sends the bare `+`. |
-| `tests/etcd`: fronts get `--timeout 10m` unless a test names one | A front now refuses after a fifth of its timeout, which a busy machine could cause. The tests of outages name their own, and `TestEtcdctl` has the default. |
+| `tests/etcd`: fronts get `--timeout 10m` unless a test names one | **Weaker:** most tests no longer reach the new refusals. A front now refuses after a fifth of its timeout, which a busy machine could cause. The tests of outages name their own, and `TestEtcdctl` has the default. |
 | `TestAFrontWithNoClusterRefusesAndThenRecovers` | It expects `no leader` for a read in the outage, in place of `request timed out`. |
 | `TestSeededRequestsGetEtcdsAnswersAndEvents` | Stricter: it no longer waits for a front to hear of a compaction. |
 | `SmallSpace.TheQuotaRaisesTheFloor…`, and the ledger of records | A compaction at the newest revision now draws a revision. |
+| `Disks.DamageToALog…` has a failure timeout of 1 s | That alone was **weaker.** It now runs again at the shipped timeout, as the other tests do whose set-up a failover undoes. |
+| the holder in a PID namespace | As strict: its exit code and "still held" replace the message, which the other cases check. |
+| `stored_cluster.py` folds a stored answer of `audit --name` into one line for each holder | The comparison is unchanged, but the holder's earlier value goes unchecked. |
+| the gateway's `api_test`: a cordon whose condition failed is `unknown` | Deliberate, and a **weaker** answer: [`accept-loss` can hold such a name](bugs/a-cordon-that-was-not-executed.md). |
+| `test_pools`, `replay_guard_test`, `same_answers_test` | Stricter. |

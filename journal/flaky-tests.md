@@ -102,7 +102,7 @@ So `make test-stalled` preloads a [library](../tests/stalls/stalls.cc) that hold
 | test | cause | fix |
 |---|---|---|
 | the holders' test in a PID namespace | The exit of the holder ends its PID namespace, which can cut off the line that the test waited for. | The test was wrong, and is [replaced](changed-tests.md#the-changes-after-8d938d14). |
-| `Disks.DamageToALog…` | A stall above the lab's `failure_timeout` caused a failover that the test did not expect. | It runs with a timeout of 1 s. |
+| `Disks.DamageToALog…` | A stall caused a failover, and the deposed leader read back the entry that the test needs to have left memory. | It runs with a timeout of 1 s, and again at the shipped one. |
 | `Attacks.AnAcceptedLossIsObeyedOnly…` | One datagram got no reply. The cause is unknown: some 80 more runs passed. | None. |
 
 The other source of chance was seeds. The audit's and the upgrade's trials drew theirs at random, so a commit could pass once and fail next time. They now come from a hash of `src/`, as the simulator's do.

@@ -20,7 +20,7 @@ if(NOT TIDELOCK_SANITIZE AND NOT TIDELOCK_SANITIZE_THREADS)
   again_at_the_shipped_timeout("${pass_through_failovers}")
   # A failover undoes their set-up: it moves the role that they act on, or changes the counts and tokens that they read.
   set(need_lasting_roles Attacks.* Health.AStandbyWithoutALink* Health.WithoutProxiesClients*
-                         Lifecycle.LeadershipIsHandedOver*)
+                         Lifecycle.LeadershipIsHandedOver* Disks.DamageToALogThatHasLeftMemory*)
   again_at_the_shipped_timeout("${need_lasting_roles}" SKIP_REGULAR_EXPRESSION "unplanned: ")
 endif()
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest.cmake)

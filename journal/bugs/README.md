@@ -136,6 +136,11 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Lease rules and the trail
 
+- [growing-values-filled-the-pool](growing-values-filled-the-pool.md): **open.** Memory that one size of value has freed serves no larger size.
+- [a-writer-behind-dead-readers](a-writer-behind-dead-readers.md): **open.** In doubt, a rival's work runs out of steps, and nothing resumes it.
+- [a-trying-gang-was-a-slow-rival](a-trying-gang-was-a-slow-rival.md): **open.** In doubt, a gang that may not wait challenges one part at a time.
+- [dead-gangs-in-doubt](dead-gangs-in-doubt.md): **open.** Silent gangs leave a wait queue one at a time.
+- [a-preemptor-ended-other-sharers](a-preemptor-ended-other-sharers.md): **open.** In doubt, preempting one holder of a semaphore ends its overdue holders too.
 - [a-gang-that-ended-as-it-was-granted](a-gang-that-ended-as-it-was-granted.md): every replica crashed, and again at each restart.
 - [what-had-ended-still-counted](what-had-ended-still-counted.md): quotas counted what the same request had ended.
 - [a-preemptor-beside-its-victim](a-preemptor-beside-its-victim.md): a preemptor of a semaphore was granted while its victim still believed.
@@ -174,6 +179,9 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Gateway and Java
 
+- [slow-readers-filled-a-gateway](slow-readers-filled-a-gateway.md): **open.** Unsent pages of records count against no budget.
+- [a-resumed-wait-got-no-notice](a-resumed-wait-got-no-notice.md): **open.** A Java wait of over 15 s finds its turn by polling.
+- [a-stranger-stalled-a-gateway](a-stranger-stalled-a-gateway.md): **open.** A commit's body is parsed, in quadratic time, before its key is checked.
 - [a-space-in-a-key-read-as-absent](a-space-in-a-key-read-as-absent.md): a bare `+` could mean two keys.
 - [a-cancelled-wait-was-granted-after-a-pause](a-cancelled-wait-was-granted-after-a-pause.md): a recorded pause was replayed to its cancellation.
 - [javas-watch-began-late](javas-watch-began-late.md): a watch after revision 0 missed changes, and a list did not begin again.
@@ -218,6 +226,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Disks and histories
 
+- [a-slow-followers-backlog](a-slow-followers-backlog.md): **open.** Nothing bounds a follower's unwritten log by memory or by the time to write it.
+- [bulk-transfers-filled-the-links](bulk-transfers-filled-the-links.md): **open.** Catching up and repairs have no congestion control.
 - [a-second-loss-went-back](a-second-loss-went-back.md): a second `accept-loss` overwrote the best disk.
 - [an-abandoned-loss-stopped-elections](an-abandoned-loss-stopped-elections.md): one replaced disk kept the others from electing a leader.
 - [a-loss-with-many-records](a-loss-with-many-records.md): `accept-loss` could not finish.
@@ -309,6 +319,8 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Failure detection
 
+- [a-returning-standby-complained-too-soon](a-returning-standby-complained-too-soon.md): **open.** A standby took "not probed yet" for "serves no frontend".
+- [a-long-min-retry](a-long-min-retry.md): **open.** A `min_retry` of 1 s outlasts the timeouts that wait for the retry.
 - [an-exit-that-never-happened](an-exit-that-never-happened.md): a sequencer that ran was said to have exited.
 - [reads-that-voided-challenges](reads-that-voided-challenges.md): an idle spare made a controller look silent.
 - [stranded-clients](stranded-clients.md): clients that could reach only the standby were not served. Their calls now take a detour.
@@ -399,6 +411,9 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Flow control and lease time
 
+- [missing-renewals-raised-no-doubt](missing-renewals-raised-no-doubt.md): **open.** Other callers, gateways, long TTLs and blinking links hide the holders' silence.
+- [a-failover-forgot-the-silence](a-failover-forgot-the-silence.md): **open.** A new sequencer awaits none of the holders that are cut off.
+- [lost-answers-ended-every-lease](lost-answers-ended-every-lease.md): **open.** A repeated keep-alive renews nothing, and raises no doubt.
 - [a-renewal-behind-a-failed-one](a-renewal-behind-a-failed-one.md): after a power cut, a second renewal stayed ordinary although the first had failed, and its lease expired.
 - [dead-keys-filled-the-backlog](dead-keys-filled-the-backlog.md): a revoked or rate-limited key expired the leases of other principals.
 - [junk-used-up-the-rejections](junk-used-up-the-rejections.md): a host with no key expired the leases behind a NAT.

@@ -8,4 +8,4 @@
 
 ## Still open
 
-Doubt must outlive a session. No fix has been tried, and no test shows it yet.
+Doubt must outlive a session. No fix has been tried. `UnheardHolders.KeepTheirLeasesThoughTheSequencer…` is expected to fail.

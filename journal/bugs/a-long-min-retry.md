@@ -8,4 +8,4 @@
 
 ## Still open
 
-A retry interval that does not fit several times into those timeouts should be refused. No fix has been tried, and no test shows it yet.
+A retry interval that does not fit several times into those timeouts should be refused. No fix has been tried. No test shows it yet. Two simulated stories with small writes, at 200 and 2,000 a second, both served within 10 s. The real run also wrote records of 65 KB.

@@ -8,4 +8,4 @@
 
 ## Still open
 
-A lease should yield only to a claim that its end brings nearer to a grant. That changes logged results, so it needs a cluster version. No fix has been tried, and no test shows it yet.
+A lease should yield only to a claim that its end brings nearer to a grant. That changes logged results, so it needs a cluster version. No fix has been tried. `Overdue.APreemptorEndsNoSharer…` is expected to fail.

@@ -8,4 +8,4 @@
 
 ## Still open
 
-An unknown count must not pass for zero: a standby that has just regained the replicas should wait for a few rounds of probes. No fix has been tried, and no test shows it yet.
+An unknown count must not pass for zero: a standby that has just regained the replicas should wait for a few rounds of probes. No fix has been tried. `ReturningZone.ReplacesNoSequencer…` is expected to fail.

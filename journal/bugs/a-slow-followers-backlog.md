@@ -11,4 +11,4 @@
 
 ## Still open
 
-What is appended but not durable needs a bound, in bytes and in time to write, on every path that appends. So does each write. Beyond the bound, a snapshot may be cheaper. No fix has been tried, and no test shows it yet.
+What is appended but not durable needs a bound, in bytes and in time to write, on every path that appends. So does each write. Beyond the bound, a snapshot may be cheaper. No fix has been tried. `Backlog.AFollowerWhoseDiskHangs…` shows the memory, and is expected to fail. No test shows the outage yet: a slow disk in the simulator adds the same time to a write of any size.

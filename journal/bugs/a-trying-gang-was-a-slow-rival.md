@@ -8,4 +8,4 @@
 
 ## Still open
 
-A refused gang should be a rival for all its names, as `acquire_all` is. No fix has been tried, and no test shows it yet.
+A refused gang should be a rival for all its names, as `acquire_all` is. No fix has been tried. `Overdue.AGangThatKeepsTrying…` is expected to fail: its gang of 256 is 14 s late.

@@ -10,4 +10,4 @@ For a caller that tries, `WaitQueues::obstacle` removes 8 to 32 holders that hav
 
 ## Still open
 
-A shared name should keep its rivals' credit once, so that a call costs the same for any number of holders. Work that runs out of steps should leave an alarm. No fix has been tried, and no test shows it yet.
+A shared name should keep its rivals' credit once, so that a call costs the same for any number of holders. Work that runs out of steps should leave an alarm. No fix has been tried. `Overdue.HundredsOfSharers…` and `Overdue.SharersYieldTogether…` are expected to fail: they are 29 and 23 s late.

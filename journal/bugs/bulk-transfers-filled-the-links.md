@@ -22,4 +22,6 @@ During the repair `status` showed no progress, said that the group waited for an
 
 ## Still open
 
-All bulk transfers need one fetcher, with a window that shrinks on loss or delay, and retries that follow the round trip. A donor's votes must not queue behind them, and `status` should show their progress. No fix has been tried, and no test shows it yet.
+All bulk transfers need one fetcher, with a window that shrinks on loss or delay, and retries that follow the round trip. A donor's votes must not queue behind them, and `status` should show their progress. No fix has been tried.
+
+`Backlog.CatchingUpSlowsDown…` is expected to fail: over narrow links, a follower that catches up within 10 s at a low pace does not at the default. Calls took at most 100 ms in such a story, probably because a simulated link queues only 10 ms of what it sends. So no test shows the stall yet, or the repair.

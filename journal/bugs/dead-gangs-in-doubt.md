@@ -10,4 +10,4 @@ A gang that waits first behind sharers is never called, and `challenge_for` does
 
 ## Still open
 
-Once a live claim waits behind them, `advance` should skip all gangs whose `lapses_at` has passed, as it skips lone waiters. No fix has been tried, and no test shows it yet.
+Once a live claim waits behind them, `advance` should skip all gangs whose `lapses_at` has passed, as it skips lone waiters. No fix has been tried. `Overdue.DeadGangsAreSkipped…` is expected to fail: its waiter needs 19.8 s behind 100 gangs. No test shows the case of the sharer yet.

@@ -8,4 +8,4 @@
 
 ## Still open
 
-A holder that is heard must be renewed. Keep-alives of places already replace an unanswered request with a new one. No fix has been tried, and no test shows it yet.
+A holder that is heard must be renewed. Keep-alives of places already replace an unanswered request with a new one. No fix has been tried. `UnheardHolders.KeepTheirLeasesThoughOnlyTheAnswers…` is expected to fail.

@@ -23,4 +23,4 @@ The last row was [already known](a-flapping-link.md#still-open-outages-that-are-
 
 ## Still open
 
-Doubt should follow from the renewals that are due and missing, whatever other calls arrive. No fix has been tried, and no test shows it yet.
+Doubt should follow from the renewals that are due and missing, whatever other calls arrive. No fix has been tried. `UnheardHolders.KeepTheirLeasesThoughOneReader…`, `…TheirTtls…` and `…TheirLink…` are expected to fail. No test shows the case of the gateways yet.

@@ -1,7 +1,9 @@
 // Leases whose deadlines pass while the batches say that holders may be unheard.
+#include <deque>
 #include <functional>
 
 #include "leases/operations/versions.h"
+#include "support/known_issue.h"
 #include "unit/leases/gangs.h"
 
 namespace tidelock::leases {
@@ -236,6 +238,78 @@ TEST_F(Overdue, ASilentGangKeepsItsPlacesButNoFreeNameFromARival) {
   doubt_for(20s);
   EXPECT_EQ(job.confirm(), kWaiting);
   EXPECT_EQ(doubt_for(1min, tries(bob, "b")), kGangSilence);
+}
+
+TEST_F(Overdue, APreemptorEndsNoSharerButItsVictim) {
+  const Handle stranded = ada.hold("pool", {3s, 20});
+  const Handle victim = cat.hold("pool", {1min, 20});
+  const Secret secret = bob.new_secret();
+  const Preempt preempt{{"pool", secret, {1min, 20}, 1min}, victim.token};
+  const Handle waiter{as<Queued>(bob.write(preempt)).waiter, secret};
+  ASSERT_EQ(doubt_for(12s, confirms(bob, waiter)), 12s);
+  ASSERT_TRUE(service.validate("pool", victim.token));
+  KNOWN_ISSUE(is<Renewed>(ada.write(Renew{stranded})));
+}
+
+TEST_F(Overdue, DeadGangsAreSkippedTogether) {
+  const Handle blocker = cat.hold("m/0", {1h});
+  std::deque<Job> dead;
+  for (int i = 0; i < 100; ++i) {
+    dead.emplace_back(ada, fmt::format("job/{}", i), machines(1)).ask();
+    ASSERT_EQ(dead.back().confirm(), kWaiting);
+  }
+  const Handle waiter = bob.queue("m/0", {1min}, 1h);
+  ASSERT_EQ(doubt_for(5s, confirms(bob, waiter)), 5s);
+  cat.release(blocker);
+  const Duration waited = doubt_for(1min, confirms(bob, waiter));
+  ASSERT_LT(waited, 1min);
+  KNOWN_ISSUE(waited <= 5s);
+}
+
+TEST_F(Overdue, AGangThatKeepsTryingIsARivalForAllItsNamesAtOnce) {
+  for (const Bytes& name : machines(256)) ada.hold(name, {3s});
+  Job job(bob, "job", machines(256), 1h);
+  ASSERT_GT(job.plan.parts.size(), 1);
+  const Duration waited = doubt_for(1min, [&] {
+    as<GangState>(job.begin(0ms));
+    for (const auto& part : job.plan.parts) as<GangState>(job.step(part));
+    const Result answer = job.step(GangStep::Confirm{});
+    return is<GangState>(answer) && as<GangState>(answer).stage == kGranting;
+  });
+  ASSERT_EQ(stage(job), kHeld);
+  KNOWN_ISSUE(waited <= 3s + 5s);
+}
+
+TEST_F(Overdue, HundredsOfSharersYieldTogetherToACallerThatKeepsTrying) {
+  for (int i = 0; i < 400; ++i) User(service).hold("file", {3s, kShared});
+  ASSERT_EQ(service.get("file").holder_count, 400);
+  const Duration waited = doubt_for(1min, tries(bob, "file"), 1s);
+  ASSERT_LT(waited, 1min);
+  KNOWN_ISSUE(waited <= 3s + 5s);
+}
+
+TEST_F(Overdue, SharersYieldTogetherToOneClientThatWaitsForManyNames) {
+  const std::vector names = machines(200);
+  for (int i = 0; i < 40; ++i) {
+    User reader(service);
+    for (const Bytes& name : names) reader.hold(name, {3s, kShared});
+  }
+  KeepAlive places{.client = bob.id};
+  std::vector<Handle> waiters;
+  for (const Bytes& name : names) {
+    const auto seat = static_cast<Seat>(waiters.size());
+    KeepAlive join{.client = bob.id, .beat = ++places.beat};
+    join.joins = {{seat, waiters.emplace_back(bob.queue(name, {1h}, 1h))}};
+    as<KeptAlive>(service.send(join, bob.caller));
+    add_seat(places.waiters, seat);
+  }
+  const Duration waited = doubt_for(1min, [&] {
+    ++places.beat;
+    as<KeptAlive>(service.send(places, bob.caller));
+    return census().overdue.yielded == 40 * names.size();
+  });
+  ASSERT_LT(waited, 1min);
+  KNOWN_ISSUE(waited <= 3s + 5s);
 }
 
 TEST_F(Overdue, AWaiterOutlastsTheDoubtButNotItsWait) {

@@ -14,6 +14,8 @@ Version 5 may change until 0.6.0 is released. This file keeps its list, and says
 | A writer that comes to renew anchors is admitted as a guest | Version 4 refuses that registration as `full`. See [the bug](bugs/a-full-table-ended-etcds-leases.md). |
 | A keyed `Release` replaces a recorded pause | Version 4 replays the pause, so a cancelled wait is granted later. See [the bug](bugs/a-cancelled-wait-was-granted-after-a-pause.md). |
 | A space with no room for a part drops its youngest upload, and a `Finish` that lacks parts frees the rest though the space is over its rate | Other commits get `Committed` or `CommitDeferred`. See [the bug](bugs/large-commits-blocked-each-other.md). |
+| The step `Hide` of `RecordWrite`, and the row `kHidingSpace` | etcd's `Compact` raises the floor that readers see, and keeps the history for a `Changes` that names its end. The row is written only while that floor is above the kept one. See [the bug](bugs/compacted-at-one-front-only.md). |
+| A space whose floor reaches its revision draws a token as its new revision | That happens by `Compact`, `Hide`, `restore` or `accept-loss`. See the same bug. |
 | No client is routed to a frontend that lacks the version | Only then does such a frontend meet requests that it cannot decode. It stores nothing. See [the bug](bugs/an-old-proxy-passed-as-healthy.md). |
 
 The fix of the entry that crashes 0.5.0 is not on the list. That entry has no result to keep, so its fix applies at every version.

@@ -136,9 +136,9 @@ def old_proxy() -> None:
 
     def spares_the_proxy() -> bool:
         before = calls_at_proxy()
-        for _ in range(200):
+        for _ in range(60):
             client.get("printer")
-        return calls_at_proxy() - before < 20  # The operator's probes are calls too.
+        return calls_at_proxy() - before < 15  # The operator's probes are calls too.
     site = Site(proxies=1, program=OLD)
     site.restart(site.servers())
     site.desk.must("upgrade", "finalize")

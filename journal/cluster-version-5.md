@@ -20,6 +20,14 @@ Version 5 may change until 0.6.0 is released. This file keeps its list, and says
 
 The fix of the entry that crashes 0.5.0 is not on the list. That entry has no result to keep, so its fix applies at every version.
 
+Three changes of recovery need no version either, since no replica executes them:
+
+| change | what 0.5.0 does |
+|---|---|
+| A backup that may be stale has the line `may be stale` before its format | It refuses the file. |
+| A first snapshot's prefix [names the log that it was made from](../src/protocol/first_snapshot.h) | It reads the prefix, whose two reused fields may hold any value. |
+| A `Tail` may end with changes of rival times | Its `accept-loss` is not obeyed, so it gets no such tail. |
+
 ## The mark in new keys
 
 A new cluster begins at the version that its keys are marked with. The marks of versions 3 and 4 stay, since frontends of 0.4.0 name their connections by the first, and 0.5.0 would otherwise begin such a cluster at version 3.

@@ -61,11 +61,14 @@ void LossOrders::obey(const AcceptLoss& order, Instant now) {
                                              {"advice", "run that of this replica's release"}});
   }
   stop_machine_();
-  if (order.majority_ready) return begin_history(order);
-  const bool is_repeated = is_under_way(origin);
-  if (build_ && !is_repeated) return;  // It must wait until that has been dropped.
+  if (is_under_way(origin)) {
+    replica_.accept_loss(order.loss, now);  // It lasts anew.
+    if (order.majority_ready) begin_history(order);
+    return;
+  }
+  if (order.majority_ready || build_) return;  // An earlier attempt's build must end first.
   replica_.accept_loss(order.loss, now);
-  if (is_repeated || replica_.status().entering != origin) return;
+  if (replica_.status().entering != origin) return;
   attempt_ = {.origin = origin, .is_source = order.loss.source == self_};
   longest_ttl_ = longest_known_ttl(now);
   log::warn("an operator accepts the loss of saved writes",
@@ -113,7 +116,7 @@ bool LossOrders::is_under_way(Slot origin) const {
 }
 
 void LossOrders::begin_history(const AcceptLoss& order) {
-  if (!is_under_way(order.loss.origin) || attempt_.has_begun) return;
+  if (attempt_.has_begun) return;
   // A backup may have made it load its state again, since it read its tail.
   const nopaxos::ReplicaStatus status = replica_.status();
   if (is_replaying(status) || storage::checksum(attempt_.holds, 0) != order.holds) return;

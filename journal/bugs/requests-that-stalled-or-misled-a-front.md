@@ -11,3 +11,10 @@
 | A JSON watcher that read nothing for 5 s was disconnected. | The server's write timeout, and the kernel's after 8 s. | Neither applies to a front's JSON streams. | `TestAJSONWatcherMayStopReading` |
 
 **Cost.** A transaction at the limit still holds the core for a moment: `/health` was silent for 2 s on an overloaded machine. A JSON stream whose client's host vanishes with data unsent stays until TCP gives up, and a stop waits for one that is not being read.
+
+## Still open
+
+Neither was attempted, for lack of time.
+
+- **Keep-alives wait behind reads** (public-3, design-4). The core has one queue, and a barrier runs all its reads in one go. The budget above bounds one request, and not their sum. Renewals need a thread of their own.
+- **Memory is counted late, or not at all** (etcd-7, access-6). An answer is charged once it has been built, and neither a stream's unsent answers nor unfinished messages are in the total. One budget should count every buffer before it is built.

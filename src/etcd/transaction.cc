@@ -24,9 +24,10 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
     // No guard covers the floor.
     if (!follower_.is_loaded() || names_a_revision(txn_)) return follower_.barrier(plan_afresh());
     const Standing::State state = follower_.standing().state();
-    if (is_serializable(txn_) && state != Standing::State::kDenied) return answer_now();
-    const bool may_plan = state == Standing::State::kCurrent && !only_reads(txn_);
-    may_plan ? plan(/*is_fresh=*/false) : follower_.barrier(plan_afresh());
+    const bool is_current = state == Standing::State::kCurrent;
+    if (is_serializable(txn_) && (is_current || state == Standing::State::kCutOff))
+      return answer_now();
+    is_current && !only_reads(txn_) ? plan(/*is_fresh=*/false) : follower_.barrier(plan_afresh());
   }
 
  private:

@@ -26,6 +26,18 @@ func (f *front) health() int {
 	return response.StatusCode
 }
 
+func plainHTTP2() *http.Client {
+	transport := &http.Transport{Protocols: &http.Protocols{}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	return &http.Client{Transport: transport}
+}
+
+// As a message of gRPC.
+func framed(message proto.Message) []byte {
+	encoded := must(proto.Marshal(message))
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(encoded))), encoded...)
+}
+
 func TestAFrontThatIsCutOffSendsKeepAlivesAwayBeforeItsTimeout(t *testing.T) {
 	needsFirewall(t)
 	c, ctx := startCluster(t), patient(t)
@@ -130,10 +142,7 @@ func TestAWaitEndsWithItsLeaseOrItsCallersDeadline(t *testing.T) {
 	}
 	expect(t, "the JSON status", post(http.DefaultClient, lock.json, "application/json", []byte(text(objectOf(request)))).StatusCode, 504)
 	awaitQueue(1)
-	plainHTTP2, message := &http.Transport{Protocols: &http.Protocols{}}, must(proto.Marshal(request))
-	plainHTTP2.Protocols.SetUnencryptedHTTP2(true)
-	framed := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
-	expect(t, "the gRPC status", post(&http.Client{Transport: plainHTTP2}, lock.grpc, "application/grpc", framed).Header.Get("Grpc-Status"), "4")
+	expect(t, "the gRPC status", post(plainHTTP2(), lock.grpc, "application/grpc", framed(request)).Header.Get("Grpc-Status"), "4")
 	awaitQueue(1)
 
 	lease = must(client.Grant(ctx, 600)).ID

@@ -90,3 +90,16 @@ Three more rounds, at 9467b2f3, in which the host took 9%, 2% and 0%. By then su
 The barrier was indeed the locks' limit; now the core is, at 72 µs a handover. Moving the encoding gained nothing that shows. We expected half as many puts again with three fronts from the earlier split, and got 8%.
 
 **What is left.** An arena for each call's messages. A commit whose parts and end leave together. A stream of changes that a frontend pushes, which would also end the polling.
+
+## What the barriers and deadlines cost
+
+The fixes of [stale answers](bugs/a-stale-mirror-decided-etcds-answers.md), [the front's standing](bugs/a-front-forgot-that-it-was-cut-off.md) and [withdrawals](bugs/a-failed-lock-stayed-in-the-queue.md), against the front of 8d938d14. The two took turns on one cluster, with the works of `bench/peers/fronts.py`, one front, and 3 s a run.
+**The machine was very busy,** with a load average near 170 on 32 cores, so only a large change would show. Each cell has three runs: calls a second, and the front's CPU for each in µs.
+
+| work | before | after | CPU before | CPU after |
+|---|---|---|---|---|
+| `put` | 22,800, 18,000, 27,000 | 18,300, 19,600, 28,500 | 26, 35, 30 | 37, 34, 30 |
+| `locks` | 2,670, 2,420, 3,130 | 2,820, 3,150, 3,790 | 191, 219, 196 | 179, 183, 180 |
+| `one-lock` | 154, 135, 177 | 138, 154, 177 | 1,410, 1,490, 1,160 | 1,320, 1,290, 1,290 |
+
+No cost shows above the noise. These locks are those of Go's `concurrency`. A handover of the Lock service has one more read of the cluster, and was not timed.

@@ -11,8 +11,11 @@
 We first meant to withdraw after an unknown put by looking at the key. That is unsafe: if our put was lost, the key may be a retry's, which holds the lock. Only the put's revision tells them apart.
 So the front goes on resolving that put after the caller has been told of a timeout.
 
-**Tests.** `TestAWaitThatAnOutageEndsLeavesTheQueueAfterwards`, `TestAWaitEndsWithItsLeaseOrItsCallersDeadline`.
+An independent review of this fix found two bugs in it. An abandoned call's delayed put landed on the key of its waiting retry, and then withdrew it (review-c3). Not withdrawing after a late put would leave the key of two abandoned calls, so the put is now guarded on the key as its front last saw it, and is repeated only while its call lasts.
+And a wait that an outage ended failed as `no leader`, which says that nothing has changed (review-c5). It times out again.
 
-**Cost.** A barrier for each withdrawal, a timer for each call that has a deadline, and a second watcher for each waiter.
+**Tests.** `TestAnAbandonedLockLeavesItsRetryInTheQueue`, `TestAWaitThatAnOutageEndsLeavesTheQueueAfterwards`, `TestAWaitEndsWithItsLeaseOrItsCallersDeadline`.
+
+**Cost.** A barrier for each withdrawal, a timer for each call that has a deadline, a guard on each join, and a second watcher for each waiter.
 
 **What is left.** The key stays if the front dies first, as it does with an etcd member. So it does if the cluster has forgotten the front's client before that put is resolved.

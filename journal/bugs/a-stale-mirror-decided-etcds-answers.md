@@ -18,8 +18,9 @@
 - Nested answers are printed one level at a time, and a transaction whose answer might pass a limit is evaluated before its commit.
 
 A compaction that is logged between a transaction's barrier and its commit does not refuse it. The two calls overlap, and the values that it reads are right.
+A `Compact` that comes between a watch's early confirmation and its barrier cancels that watch, if it starts below it (review-c4). etcd also cancels a watch that has not yet caught up, and a barrier before each confirmation [held locks to 6,000 a second](../etcd-front.md), so this stays.
 
 **Tests.** `TestNoFrontServesANewRequestBelowACompaction`, `TestAStaleFrontNamesNoRevisionFromBeforeAWatch`, `TestAFrontWhoseKeyIsRevokedShowsNothing`, `TestADeepTransactionGetsEtcdsAnswer`, and `TestSeededRequestsGetEtcdsAnswersThroughFaults`, which the old front fails at its first fault.
 The older seeded comparison had a line that waited for a front to hear of a compaction, and so hid the bug. It is gone.
 
-**Cost.** One more barrier for such a write, and before a watch's first event. A `serializable` read that names a revision now needs the cluster. [The figures](../etcd-front.md).
+**Cost.** One more barrier for such a write, and before a watch's first event. A `serializable` read that names a revision now needs the cluster. [The figures](../etcd-front.md#what-the-barriers-and-deadlines-cost).

@@ -146,7 +146,8 @@ bool Call::has_room() const { return unsent_ < kStreamRoom; }
 // keep-alives for good. So that is for a caller that has asked for it, and only in a long outage.
 void Call::finish(const Status& status) {
   if (is_over_) return;
-  Status told = status;
+  // A wait for a lock has put its key, and "no leader" would say that nothing has changed.
+  Status told = session_ && &status == &error::kNoLeader ? error::kTimedOut : status;
   if (method_.kind != Method::Kind::kUnary &&
       (&status == &error::kTimedOut || &status == &error::kNoLeader)) {
     told = needs_leader_ && core_.follower.standing().has_given_up() ? error::kNoLeader

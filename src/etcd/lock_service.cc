@@ -82,20 +82,29 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
   }
 
  private:
-  // Only the put's revision tells our key from another call's, so its outcome is awaited for longer
-  // than the caller waits.
   void join(std::int64_t lease) {
     request_.set_lease(lease);
     key_ = fmt::format("{}/{:x}", request_.name(), lease);
-    pb::TxnRequest txn;
-    add_put(txn, key_, purpose_ == For::kElection ? request_.value() : "", lease);
     join_timer_.set(Cluster::now() + 2 * core_.cluster.timeout());
+    put_key();
+  }
+
+  // The guard keeps a delayed put from landing on that of its own retry. Only the put's revision
+  // tells our key from another call's, so its outcome is awaited for longer than the caller waits.
+  void put_key() {
+    pb::TxnRequest txn;
+    add_compare(txn, key_, pb::Compare::MOD)
+        .set_mod_revision(own() != nullptr ? number(own()->revision) : 0);
+    add_put(txn, key_, purpose_ == For::kElection ? request_.value() : "", request_.lease());
     core_.transact(std::move(txn), std::bind_front(&Contender::on_joined, shared_from_this()),
                    Cluster::Wait::kUntilDecided);
   }
 
   void on_joined(const Status* failure, const pb::TxnResponse& response) {
+    const bool was_overtaken = failure == nullptr && !response.succeeded();
+    if (was_overtaken && !call_->is_over()) return put_key();
     join_timer_.set(kNever);
+    if (was_overtaken) return;
     joined_ = revision_of(response.header().revision());
     if (failure != nullptr) call_->finish(*failure);
     if (call_->is_over()) return joined_ != Revision{} ? withdraw() : void();

@@ -59,8 +59,9 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
   void answer_now() {
     pb::TxnResponse response;
     const Evaluation evaluation(mirror_, present(), txn_, &response);
+    if (evaluation.error != nullptr) return fail(evaluation.error);
     response.mutable_header()->set_revision(number(mirror_.revision()));
-    on_end_(evaluation.error, response);
+    on_end_(nullptr, response);
   }
 
   void commit(leases::Commit plan, bool is_fresh) {

@@ -14,12 +14,12 @@ import (
 )
 
 // Some fronts that advertise each other.
-func (c *cluster) startMembers(count int) (fronts []*front, urls []string) {
+func (c *cluster) startMembers(count int, flags ...string) (fronts []*front, urls []string) {
 	for range count {
 		urls = append(urls, "http://"+freeAddress())
 	}
 	for _, url := range urls {
-		fronts = append(fronts, c.startFront("--listen", strings.TrimPrefix(url, "http://"), "--advertise", url+","+strings.Join(urls, ",")))
+		fronts = append(fronts, c.startFront(append(flags, "--listen", strings.TrimPrefix(url, "http://"), "--advertise", url+","+strings.Join(urls, ","))...))
 	}
 	return fronts, urls
 }
@@ -140,7 +140,7 @@ func startPatroni(t *testing.T, name, front string) *patroni {
 }
 
 func TestPatroniFailsOverAfterItsFrontHasDied(t *testing.T) {
-	fronts, urls := startCluster(t).startMembers(3)
+	fronts, urls := startCluster(t).startMembers(3, "--timeout", "5s") // The default.
 	first := startPatroni(t, "first", urls[0])
 	eventually(t, "the first led", func() bool { return first.is("primary") })
 	second := startPatroni(t, "second", urls[1])

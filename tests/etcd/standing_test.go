@@ -120,6 +120,44 @@ func TestAWaitThatAnOutageEndsLeavesTheQueueAfterwards(t *testing.T) {
 	eventually(t, "only the holder was left", func() bool { return count(ctx, client, "job/") == 1 })
 }
 
+func TestAnAbandonedLockLeavesItsRetryInTheQueue(t *testing.T) {
+	needsFirewall(t)
+	c, ctx := startCluster(t), patient(t)
+	f := c.startFront()
+	client, delayed := connect(t, c.Etcd), connect(t, f.url)
+	service, name := lpb.NewLockClient(client.ActiveConnection()), []byte("job")
+	held := must(service.Lock(ctx, &lpb.LockRequest{Name: name, Lease: int64(must(delayed.Grant(ctx, 600)).ID)}))
+	request := &lpb.LockRequest{Name: name, Lease: int64(must(delayed.Grant(ctx, 600)).ID)}
+	heal := f.cutOff(t)
+	first := must(http.NewRequest("POST", f.url+lock.json, strings.NewReader(text(objectOf(request)))))
+	first.Header.Set("Grpc-Timeout", "300m")
+	expect(t, "the first try's status", must(http.DefaultClient.Do(first)).StatusCode, 504)
+	retry := make(chan error, 1)
+	go func() { _, err := service.Lock(ctx, request); retry <- err }()
+	eventually(t, "the retry joined", func() bool { return count(ctx, client, "job/") == 2 })
+	heal()
+	f.end(syscall.SIGTERM) // It first sees its put, and any withdrawal, through.
+	must(service.Unlock(ctx, &lpb.UnlockRequest{Key: held.Key}))
+	check(<-retry)
+}
+
+func TestAWaitThatHasJoinedTimesOutAtAFrontThatIsCutOff(t *testing.T) {
+	needsFirewall(t)
+	c, ctx := startCluster(t), patient(t)
+	f := c.startFront("--timeout", "5s")
+	client, service := connect(t, c.Etcd), lpb.NewLockClient(connect(t, f.url).ActiveConnection())
+	must(client.Put(ctx, "job/holder", ""))
+	request := &lpb.LockRequest{Name: []byte("job"), Lease: int64(must(client.Grant(ctx, 600)).ID)}
+	ended := make(chan error, 1)
+	eventually(t, "it joined", func() bool { // A stall can have the call refused, or ended early.
+		go func() { _, err := service.Lock(ctx, request); ended <- err }()
+		eventually(t, "it joined or failed", func() bool { return len(ended) > 0 || count(ctx, client, "job/") == 2 })
+		return len(ended) == 0 || <-ended == nil
+	})
+	f.cutOff(t)
+	expectError(t, rpctypes.ErrTimeout)(nil, <-ended)
+}
+
 func TestAWaitEndsWithItsLeaseOrItsCallersDeadline(t *testing.T) {
 	c, ctx := startCluster(t), patient(t)
 	client := connect(t, c.Etcd)

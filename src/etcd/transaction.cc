@@ -24,9 +24,10 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
     // No guard covers the floor.
     if (!follower_.is_loaded() || names_a_revision(txn_)) return follower_.barrier(plan_afresh());
     const Standing::State state = follower_.standing().state();
-    if (is_serializable(txn_) && state != Standing::State::kDenied) return answer_now();
-    const bool may_plan = state == Standing::State::kCurrent && !only_reads(txn_);
-    may_plan ? plan(/*is_fresh=*/false) : follower_.barrier(plan_afresh());
+    const bool is_current = state == Standing::State::kCurrent;
+    if (is_serializable(txn_) && (is_current || state == Standing::State::kCutOff))
+      return answer_now();
+    is_current && !only_reads(txn_) ? plan(/*is_fresh=*/false) : follower_.barrier(plan_afresh());
   }
 
  private:
@@ -58,8 +59,9 @@ class Transaction : public std::enable_shared_from_this<Transaction> {
   void answer_now() {
     pb::TxnResponse response;
     const Evaluation evaluation(mirror_, present(), txn_, &response);
+    if (evaluation.error != nullptr) return fail(evaluation.error);
     response.mutable_header()->set_revision(number(mirror_.revision()));
-    on_end_(evaluation.error, response);
+    on_end_(nullptr, response);
   }
 
   void commit(leases::Commit plan, bool is_fresh) {

@@ -49,7 +49,10 @@ And a fence admitted remote executors, though it kills only the program.
 | No timer: the native thread kills. | After a pause of the whole group, the job and that thread race. |
 | Fence the program while a thread's job runs. | `getaddrinfo` is such a job, and hangs in just the outages that cause doubt. |
 
-The first design raised in the thread wherever it stood. But a thread mostly yields the interpreter's lock while it waits for another lock, and Python 3.11's `logging` takes its lock outside a `try`. So the exception waits while the innermost function is one that takes or releases a lock.
+The first design raised in the thread wherever it stood. But a thread mostly yields the interpreter's lock while it waits for another lock, and Python 3.11's `logging` takes its lock outside a `try`. So the exception waits while the innermost function is one of `logging` or `threading` that takes or releases a lock.
+
+An independent test of this fix found two gaps. It matched those functions by name alone, so a user's own `release()` was never cancelled (review-c1).
+And it took `BrokenProcessPool` for the job's end, though a worker can outlive the pool's `SIGTERM` (review-c2). Such a job now stays in its blocks, which costs the name a TTL.
 
 **Cost.** A program that submits jobs in blocks has one more thread. A job in a worker process costs a thread and a timer. A worker that is paused for most of a TTL is killed though the lease is good, and so is one whose `shield` a stalled loop has not seen.
 

@@ -62,6 +62,20 @@ def stubborn_work(folder: Path) -> None:
     work(folder)
 
 
+def release(folder: Path) -> None:
+    """Its name is that of a lock's method."""
+    (folder / "began").touch()
+    passed_on = str(folder / "passed-on")
+    while not os.access(passed_on, os.F_OK):
+        time.sleep(0.005)
+    (folder / "harm").touch()
+
+
+def work_that_outlives_its_pool(folder: Path) -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    stubborn_work(folder)
+
+
 def work_in_c(folder: Path) -> None:
     """One call into C, which holds the interpreter's lock, waits for the FIFO's writer."""
     libc = ctypes.PyDLL(None)
@@ -112,6 +126,32 @@ def test_a_job_is_cancelled_before_the_next_holder_begins(
     with pool_of(kind, tmp_path) as pool:
         assert asyncio.run(revoke_under(name, tmp_path, pool, work, stalls)).cancelled()
         assert pool.submit(int).result() == 0
+    assert not (tmp_path / "harm").exists()
+
+
+def test_a_job_is_cancelled_whatever_its_function_is_called(name: str, tmp_path: Path) -> None:
+    with pool_of("threads", tmp_path) as pool:
+        assert asyncio.run(revoke_under(name, tmp_path, pool, release)).cancelled()
+    assert not (tmp_path / "harm").exists()
+
+
+def test_a_broken_pool_does_not_show_that_its_job_has_ended(name: str, tmp_path: Path) -> None:
+    async def story() -> None:
+        async with AsyncClient(patient()) as client:
+            with pytest.raises(BrokenProcessPool):
+                async with await client.acquire(name, ttl=TTL, wait=60):
+                    job = asyncio.get_running_loop().run_in_executor(
+                        pool, work_that_outlives_its_pool, tmp_path
+                    )
+                    eventually((tmp_path / "began").exists)
+                    pool.submit(os._exit, 1)
+                    await job
+            await asyncio.to_thread(pass_on, name, tmp_path, pool)
+            await asyncio.to_thread(pool.shutdown)
+
+    with ProcessPoolExecutor(2, multiprocessing.get_context("fork")) as pool:
+        pool.submit(int).result()
+        asyncio.run(story())
     assert not (tmp_path / "harm").exists()
 
 

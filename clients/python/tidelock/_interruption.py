@@ -15,7 +15,9 @@ from ._native import now, raise_in_thread
 
 _LONGEST_NAP = 0.05
 _NAP_FOR_A_LOCK = 0.001
-# An exception in one of these could leave a lock taken for ever, such as that of `logging`.
+# An exception in one of these could leave a lock taken for ever. A user's function of such a name
+# is no exception, since it may be the job's work.
+_MODULES_OF_LOCKS = frozenset({"logging", "threading"})
 _LOCKING = frozenset(
     {"acquire", "release", "__enter__", "__exit__", "_acquireLock", "_releaseLock"}
     | {"_acquire_restore", "_release_save"}
@@ -24,6 +26,13 @@ _LOCKING = frozenset(
 
 class Interruption(asyncio.CancelledError):
     """The job's lease is about to pass on."""
+
+
+def _is_at_a_lock(thread: int) -> bool:
+    frame = sys._current_frames().get(thread)
+    if not frame or frame.f_globals.get("__name__") not in _MODULES_OF_LOCKS:
+        return False
+    return frame.f_code.co_name in _LOCKING
 
 
 def _take_pending_exception() -> None:
@@ -64,8 +73,7 @@ class Interrupter(threading.Thread):
         if (left := due() - now()) > 0:
             return min(left, _LONGEST_NAP)
         with self._lock:
-            frame = sys._current_frames().get(thread)
-            if frame and frame.f_code.co_name in _LOCKING:
+            if _is_at_a_lock(thread):
                 return _NAP_FOR_A_LOCK
             if self._due_of.get(thread) is due:
                 del self._due_of[thread]

@@ -9,7 +9,13 @@ import contextlib
 import math
 import threading
 from collections.abc import Callable
-from concurrent.futures import Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import (
+    BrokenExecutor,
+    Executor,
+    Future,
+    ProcessPoolExecutor,
+    ThreadPoolExecutor,
+)
 from typing import Any
 
 from ._interruption import Interruption, interrupter
@@ -40,6 +46,7 @@ class Job:
     _future: asyncio.Future[Any] | None = None
     _process_call: ProcessCall | None = None
     shielded = _is_withdrawn = False
+    _is_lost = False  # Its pool has broken. Its worker may go on, and will never report.
 
     def __init__(self, blocks: list[BlockView], creator: Member | None) -> None:
         self._blocks, self._creator, self._submitted_at = blocks, creator, now()
@@ -83,8 +90,8 @@ class Job:
         return self._future
 
     def free_from(self, block: BlockView) -> None:
-        """The block has ended without doubt. That lets a job go on, unless it was cancelled."""
-        if self._future and not self._future.cancelled():
+        """The block has ended without doubt. That lets a job go on, if it is still wanted."""
+        if self._future and not (self._future.done() or self._is_lost):
             self._freed_from.add(block)
             self._grant_permits()
 
@@ -172,6 +179,8 @@ class Job:
 
     def _on_answer(self, submitted: Future[Any]) -> None:
         """For any thread."""
+        if not submitted.cancelled():
+            self._is_lost = isinstance(submitted.exception(), BrokenExecutor)
         if not was_declined(submitted):
             self._end()
         try:
@@ -210,6 +219,8 @@ class Job:
         if self._claim():
             self._end()
 
-    def _end(self, _: object = None) -> None:
+    def _end(self) -> None:
+        if self._is_lost:
+            return
         for block in self._blocks:
             block.jobs.discard(self)

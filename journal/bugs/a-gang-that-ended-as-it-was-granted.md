@@ -36,4 +36,4 @@ A thread of the dying replica tells the sequencers the slot, and `status` says w
 
 **Wrong guesses.** Poisoning a whole name failed at once, since `NameOrder` reads a freed name to see that it has gone. The fuzzer's first stormy mix crashed 0.5.0 in only 2 seeds of 100, because most rivals ended the lease themselves.
 
-**Tests.** `Overdue.AGangEndsAsItIsGranted…` and `RevokedOverdueGang.*` pin the three ways in. `operators.stuck_cluster` starts disks on which 0.5.0 had died three times, and finds all 80 leases; with 0.5.0 it gets no answer. `CrashingRequest.*` asks `status`.
+**Tests.** `Overdue.AGangEndsAsItIsGranted…` and `RevokedOverdueGang.*` pin the three ways in. `operators.stuck_cluster` starts disks on which 0.5.0 had died three times, and finds all 80 leases; with 0.5.0 it gets no answer. `CrashingRequest.*` asks `status`, and `CrashReport.*` has the gang's name.

@@ -17,6 +17,8 @@ A table may also hold twice `max_leases` rows, beyond which a request is told to
 
 **A mistake on the way.** A restore counts a gang's members many at a time, and the new count took them for one. The fuzzer's second replica differed in 58 seeds of 100.
 
+The first story about lanes passed on 0.5.0 too. At lease time zero the lanes have no tokens to spare, so all its names were at home.
+
 **Cost.** A slot that adds members beside an ended gang does up to twice as many steps more. `principals` counts a gang in full from its first request.
 
 **Not changed.** Three things are still freed in the background, and count until then: a removed space's history and staged parts, and the further keep-alive groups of a client that has left. All were only read, not shown.

@@ -312,6 +312,7 @@ TEST_F(Overdue, ItsPrincipalSetsTheRivalsTime) {
 
 TEST(OverdueInSeveralLanes, LeasesThatYieldToAnAcquireLeaveItTheirRoom) {
   Service service({.max_leases = 8}, nopaxos::kLatestVersion, {.spread_from = 0});
+  service.pass(kTick);  // Until the lanes have tokens to spare, every name is at home.
   User dead(service);
   User successor(service);
   AcquireAll all{{}, {3s}};

@@ -54,7 +54,9 @@ The first design raised in the thread wherever it stood. But a thread mostly yie
 An independent test of this fix found two gaps. It matched those functions by name alone, so a user's own `release()` was never cancelled (review-c1).
 And it took `BrokenProcessPool` for the job's end, though a worker can outlive the pool's `SIGTERM` (review-c2). Such a job now stays in its blocks, which costs the name a TTL.
 
-**Cost.** A program that submits jobs in blocks has one more thread. A job in a worker process costs a thread and a timer. A worker that is paused for most of a TTL is killed though the lease is good, and so is one whose `shield` a stalled loop has not seen.
+**Cost.** A program that submits jobs in blocks has one more thread. A job in a worker process costs a thread and a timer.
+An empty job in a block took 160 to 200 µs in a thread, against 90 to 140 in 0.5.0, and 650 µs in a process, against 220 to 370. Those are medians of 1,500, in three alternate runs, on 32 cores with a load of 130. While the job's end waited for the guard's thread, it took 3.9 ms.
+A worker that is paused for most of a TTL is killed though the lease is good, and so is one whose `shield` a stalled loop has not seen.
 
 **Tests.** `test_begun_jobs.py`.
 

@@ -8,8 +8,10 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <csignal>
-#include <future>
+#include <memory>
+#include <mutex>
 #include <stdexcept>
 #include <thread>
 #include <utility>
@@ -34,16 +36,23 @@ class JobGuard {
   };
 
   // Sends `signal` to the calling thread when a term's notice begins, and SIGKILL at its end.
-  JobGuard(std::vector<Term> terms, int signal) : terms_(std::move(terms)), signal_(signal) {
-    const Result<Fenced> fenced = fence_.raise(read_terms().kill_at);
+  static std::shared_ptr<JobGuard> start(std::vector<Term> terms, int signal) {
+    auto guard = std::make_shared<JobGuard>(std::move(terms), signal);
+    const std::scoped_lock lock(guard->mutex_);
+    start_background_thread([guard] { guard->watch(); }).detach();
+    const Result<Fenced> fenced = guard->fence_.raise(guard->read_terms().kill_at);
+    guard->has_ended_ = !fenced;
     if (!fenced) throw std::runtime_error(fenced.failure().message);
-    absl::Cleanup lower = [this] { fence_.lower(); };
-    thread_ = start_background_thread([this] { watch(); });
-    std::move(lower).Cancel();
+    return guard;
   }
-  ~JobGuard() {
-    ended_.set_value();
-    thread_.join();
+  JobGuard(std::vector<Term> terms, int signal) : terms_(std::move(terms)), signal_(signal) {}
+
+  // No signal follows this. It does not wait for the thread, which on a busy machine takes long.
+  void end() {
+    const std::scoped_lock lock(mutex_);
+    has_ended_ = true;
+    fence_.lower();
+    ending_.notify_one();
   }
 
  private:
@@ -71,23 +80,23 @@ class JobGuard {
 
   void watch() {
     bool is_cancelled = false;
-    for (Duration nap{}; end_.wait_for(nap) == std::future_status::timeout;) {
+    std::unique_lock lock(mutex_);
+    for (Duration nap{}; !ending_.wait_for(lock, nap, [this] { return has_ended_; });) {
       const auto [cancel_at, kill_at] = read_terms();
       fence_.move_to(kill_at);
       const Duration left = cancel_at - net::now_counting_suspend();
       if (left <= 0ns && !std::exchange(is_cancelled, true)) ::pthread_kill(job_, signal_);
       nap = is_cancelled ? kLongestNap : std::min(left, kLongestNap);
     }
-    fence_.lower();
   }
 
+  std::mutex mutex_;  // It guards the rest.
   std::vector<Term> terms_;
   int signal_;
   pthread_t job_ = ::pthread_self();
   api::Fence fence_;
-  std::promise<void> ended_;
-  std::future<void> end_ = ended_.get_future();
-  std::thread thread_;
+  bool has_ended_ = false;
+  std::condition_variable ending_;
 };
 
 // Calls a function under a JobGuard. No signal handler can run between the two, so none leaks it.
@@ -110,7 +119,7 @@ inline PyObject* call_guarded(PyObject*, PyObject* arguments) {
       terms.push_back(
           {SharedTime(until), SharedTime(permit), Instant(Duration(grace)), Duration(notice)});
     }
-    const JobGuard guard(std::move(terms), signal);
+    const absl::Cleanup end = [guard = JobGuard::start(std::move(terms), signal)] { guard->end(); };
     return PyObject_CallNoArgs(function);
   } catch (const std::runtime_error& error) {
     return PyErr_Format(PyExc_RuntimeError, "the job was not begun: %s", error.what());

@@ -19,6 +19,7 @@ Such a write also keeps its number when the service has no room for its result. 
 | a lowered limit, or a removed server | unknown once a leader may have logged it, as before |
 
 **What remains.** A hold does not judge conditions or quotas. So a name can be held though its cordon was answered `condition_failed` or `full`. The libraries call those done, and the gateway's `outcome` for them is now `unknown`.
+An independent test showed that with the command (review-b3), and `log_tails.py failed-condition` is expected to fail. One way is left to try: a token that had ended before the tail began can never hold again, so such a cordon needs no hold. That misses a lease that ended within the tail.
 A change of the configuration that a leader logged, and that another change then overtook, is reported as refused, and can be held likewise.
 
 **Cost.** A caller must read the name, or cordon it again, where it could have relied on "not executed". Clients of 0.5.0 still say that.

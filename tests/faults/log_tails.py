@@ -191,6 +191,22 @@ def lowered_limit() -> None:
     verdict('"max_leases":5000,' in limits, limits)
 
 
+def failed_condition() -> None:
+    """The tail has a cordon whose caller was told that its condition had failed."""
+    site = Site(max_ttl="1s")
+    desk = site.desk
+    desk.must("set-principal", "default", "--admin", "")
+    time.sleep(0.5)
+    halt_at = max(int(slot) for slot in re.findall(r'"end":(\d+)', desk.must("status", "--json"))) + 1
+    need(within(30, lambda: "condition_failed" in desk.cli("cordon", "machine/7", "--if-held", "boss:1", "--json").stdout),
+         "the condition did not fail")
+    time.sleep(0.5)
+    site.retune(f"halt_at_slot = {halt_at}")
+    accept_loss(desk)
+    shown = desk.must("list", "--json")
+    verdict(HELD not in shown, shown)
+
+
 def long_and_on_disk() -> None:
     """`halt_at_slot` makes a tail of saved writes, which have left memory and need many datagrams."""
     site = Site(max_ttl="1s")
@@ -254,5 +270,5 @@ def earlier_release() -> None:
 
 {"follower": follower, "elsewhere": elsewhere, "removed-proxy": removed_proxy, "second-attempt": second_attempt,
  "refused-uncordon": lambda: deposed_leader(True), "unknown-cordon": lambda: deposed_leader(False),
- "resolved-cordon": lambda: deposed_leader(False, is_saved=True),
+ "resolved-cordon": lambda: deposed_leader(False, is_saved=True), "failed-condition": failed_condition,
  "lowered-limit": lowered_limit, "long-and-on-disk": long_and_on_disk, "earlier-release": earlier_release}[sys.argv[1]]()

@@ -21,4 +21,14 @@ The source built the snapshot in its loop, so it answered nobody for 8 s, and bu
 
 **Cost.** Three more fields in a replica's report, which was at a datagram's limit. A report whose counters are all near their largest values now leaves out its histograms.
 
+**Measured** once each, with three replicas, disks in memory and a heavily loaded machine. Every process was killed during the first run's copy, and the second run kept every record.
+
+| state | `backup` | `check-backup` | the second `accept-loss` | the source's peak memory | `restore`, one disk |
+|---|---|---|---|---|---|
+| 70,944 records, 4 GiB | 87 s | 4 s | 234 s | 17 GB | 17 s |
+| 15.7 million small records | 28 s | 27 s | 63 s, with the source slowed by pauses | 10 GB | 15 s |
+
+**A wrong guess.** At first the command sent the source the order to begin and then a renewal. A replica obeys one order for each survey, so the renewal was dropped, and a build of over 10 s was thrown away. Only the run with small records showed that. The order to begin now renews too.
+No test in CI has so long a build.
+
 **Tests.** `second_losses.py slow-copy` and `slow-copy-alone`.

@@ -442,3 +442,5 @@ Each was read by someone who did not write it.
 | the gateway's `api_test`: a cordon whose condition failed is `unknown` | Deliberate, and a **weaker** answer: [`accept-loss` can hold such a name](bugs/a-cordon-that-was-not-executed.md). |
 | `test_pools`, `replay_guard_test`, `same_answers_test` | Stricter. |
 | `beside_old_release.py finalized` and `old-proxy` | Stricter: `finalized` demands a finding where it demanded that `wait-healthy` pass beside an old sequencer. `old-proxy` ports operators-7 to 0.5.0 with its 40 puts, but without its etcd lease. |
+| three tests of backups in an outage pass `--allow-stale` | As strict: the same assertions, and `cut-off-backup` demands the refusal without that flag. |
+| `log_tails.py unknown-cordon` replaces `refused-cordon` | Stricter: the old case demanded the breach. |

@@ -68,6 +68,17 @@ void each_side_rows(State& state, const auto& use) {
   });
 }
 
+void save_waits_after_a_loss(Bytes& out, const Registrar& registrar) {
+  for (const auto& [space, end] : registrar.anchor_waits().ends()) {
+    wire::put(out, RecordKind::kAnchorWait);
+    wire::put(out, space);
+    wire::put(out, end);
+  }
+  if (registrar.ended_ttl() == Millis{}) return;
+  wire::put(out, RecordKind::kEndedTtl);
+  wire::put(out, registrar.ended_ttl());
+}
+
 void save(Bytes& out, State& state) {
   nopaxos::put_snapshot_config(out, state.config);
   if (state.config.version >= nopaxos::kVersion2) wire::put(out, state.past_limits);
@@ -121,14 +132,7 @@ void save(Bytes& out, State& state) {
     return true;
   });
   state.records.save_shapes(out);
-  for (const auto& [space, end] : state.registrar.anchor_waits().ends()) {
-    wire::put(out, RecordKind::kAnchorWait);
-    wire::put(out, space);
-    wire::put(out, end);
-  }
-  if (state.registrar.ended_ttl() == Millis{}) return;
-  wire::put(out, RecordKind::kEndedTtl);
-  wire::put(out, state.registrar.ended_ttl());
+  save_waits_after_a_loss(out, state.registrar);
 }
 
 void save(Bytes& out, const History& history, Revision revision) {

@@ -153,7 +153,7 @@ TEST_F(Attacks, AnAcceptedLossIsObeyedOnlyWithAChallengeThatIsStillUnused) {
                                   false,
                                   {},
                                   {},
-                                  /*holds=*/0};
+                                  server::AcceptLoss::kNoHoldsYet};
   send(ReadAddresses{}, first.challenge);
   Numbered<Report> latest = send(accept, first.challenge);
   EXPECT_FALSE(obeys(latest));

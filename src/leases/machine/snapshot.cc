@@ -68,7 +68,7 @@ void each_side_rows(State& state, const auto& use) {
   });
 }
 
-void save_waits_after_a_loss(Bytes& out, const Registrar& registrar) {
+void save_waits_after_a_loss(Bytes& out, Registrar& registrar) {
   for (const auto& [space, end] : registrar.anchor_waits().ends()) {
     wire::put(out, RecordKind::kAnchorWait);
     wire::put(out, space);

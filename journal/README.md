@@ -196,6 +196,7 @@ Entries from before release 0.5.0 use [older words](layout-and-names.md#old-word
 ## Testing and measuring
 
 - [promise-check](promise-check.md): the audit passed with every known bug in place; the check that does not, and its runs.
+- [attacks-on-the-fixes](attacks-on-the-fixes.md): independent tests of the fixes after 0.5.0, and why so many of those fixes broke.
 - [last-attack](last-attack.md): what an independent tester tried on release 0.5.0, what broke, and what is not covered.
 - [release-files](release-files.md): a program for other distributions, and the metrics that a report has no room for.
 - [reading-the-manual](reading-the-manual.md): where a model that had only the manual stumbled, in a setup, an upgrade and a zone's loss.

@@ -420,7 +420,7 @@ By a reader who wrote none of these. None was run for this.
 
 ## The changes after 8d938d14
 
-Each was read by someone who did not write it.
+Unless its row says otherwise, each was read by someone who did not write it.
 
 | change | verdict |
 |---|---|
@@ -444,3 +444,5 @@ Each was read by someone who did not write it.
 | `beside_old_release.py finalized` and `old-proxy` | Stricter: `finalized` demands a finding where it demanded that `wait-healthy` pass beside an old sequencer. `old-proxy` ports operators-7 to 0.5.0 with its 40 puts, but without its etcd lease. |
 | three tests of backups in an outage pass `--allow-stale` | As strict: the same assertions, and `cut-off-backup` demands the refusal without that flag. |
 | `log_tails.py unknown-cordon` replaces `refused-cordon` | Stricter: the old case demanded the breach. |
+| the zoned cluster of the operators' tests gives its proxies zones | The assertions are unchanged. A proxy with no zone now counts as lost with any zone, as other servers do. No second reader has checked this. |
+| `Attacks.AnAcceptedLossIsObeyedOnly…` sends this release's order | The assertions are unchanged. Replicas no longer obey 0.5.0's. No second reader has checked this. |

@@ -37,5 +37,6 @@ A source that had led may keep a rival time from its tail, so that write is [nev
 
 **Wrong guesses.** We let a first snapshot of 0.5.0 supersede any disk whose generation differed from its own record, since a run draws new ones for the disks that it weighs. But a stale source also has an old generation for a disk that was admitted later, and an independent test lost 500 records that way (review-b4).
 We also left the mixed releases working. The ranking is in the command and the count of anchors in the source, so an old one of either brought its bug back (review-b1, review-b2).
+The refusal of old replicas then spared those whose log ended at slot 0, as empty. A log that is damaged from its start ends there too (review-d5, `log_tails.py earlier-and-damaged`). One that reports what it lacks is now refused. An old disk that is too damaged to say so still passes for empty.
 
 The independent test's `cut` case passed as soon as the others' orders were renewed, because they then finished the first run by themselves. It never reached the ranking. `best-disk` kills every server between the runs.

@@ -29,6 +29,9 @@ The repair relied on the very file that it had found damaged. Now nothing is rew
 **Tests.** `Disks.ALeadersEntriesThatAreOverwrittenDuringAnOutage…` and `Disks.EntriesThatHaveLeftMemoryAndASnapshot…` replace the expected failure `Disks.BytesThatAreOverwrittenDuringAnOutage…`.
 `Scrub.APowerCutAtAnyWriteLosesNothingWhileTheLogIsWrittenAgain` cuts the power at each write.
 
+**The second fix was too narrow** (review-d6). It stopped only that rewrite. Any other write, such as a promise, began a segment, and that dropped the covered ones all the same; 0.5.0 does so too.
+The rule is now where segments are dropped: none goes while the snapshot is damaged (`Scrub.NoSegmentIsDropped…`). They do not count against the WAL's bound, since a full WAL would stop the commits that the next snapshot needs.
+
 ## Still open
 
 A leader executes slots before they are committed. Once its majority has died, its state is ahead of the sync point for as long as the outage lasts, and no snapshot of it may be published.

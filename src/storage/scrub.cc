@@ -36,6 +36,7 @@ bool has_damaged_header(Disk& disk, const std::string& file) try {
 }  // namespace
 
 bool Scrub::advance(Instant now) {
+  wal_.set_snapshot_damaged(snapshots_.is_damaged());
   if (now < due_ || !wal_.ready()) return false;
   if (damaged_spares_.valid()) {
     if (damaged_spares_.wait_for(0s) != std::future_status::ready) return false;
@@ -60,6 +61,7 @@ bool Scrub::advance(Instant now) {
     return false;
   }
   if (read) snapshots_.note_damage();
+  wal_.set_snapshot_damaged(snapshots_.is_damaged());
   wal_.replace_files();
   return true;
 }

@@ -239,7 +239,7 @@ void WalWriter::start_segment() {
   // Take a file before giving any back: those are free only once this header is on the disk.
   segments.push_back({.file = pool_.take(), .number = ++end_.segment});
   count_trimmed_segments();
-  for (; trimmed_segments_ > 0; --trimmed_segments_) {
+  for (; trimmed_segments_ > 0 && !snapshot_is_damaged_; --trimmed_segments_) {
     retired_.push_back(std::move(segments.front()));
     segments.pop_front();
   }
@@ -284,7 +284,7 @@ std::optional<Slot> WalWriter::damaged_through() const {
 // One segment ends the writes to those that are replaced, and another's header frees them.
 bool WalWriter::replacement_needs_segment() const {
   return end_.segments.back().number <= replaced_ ||
-         (end_.segments.front().number <= replaced_ &&
+         (!snapshot_is_damaged_ && end_.segments.front().number <= replaced_ &&
           end_.segments[trimmed_segments_].number > replaced_);
 }
 

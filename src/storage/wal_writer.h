@@ -50,6 +50,8 @@ class WalWriter final : public nopaxos::Wal {
   // write may be under way.
   void replace_files();
   [[nodiscard]] bool is_replacing_files() const;
+  // While the snapshot is damaged, no segment is dropped: it may have the only copy of an entry.
+  void set_snapshot_damaged(bool damaged) { snapshot_is_damaged_ = damaged; }
 
   [[nodiscard]] bool ready() const override { return in_flight_.empty(); }
   nopaxos::WriteNumber write(const nopaxos::HardState& hard_state, nopaxos::Slot keep,
@@ -116,6 +118,7 @@ class WalWriter final : public nopaxos::Wal {
   SegmentNumber synced_oldest_;   // Where a restart would begin to read.
   nopaxos::MarkedLog log_;        // After the latest write that had entries, in any run.
   nopaxos::Slot trimmed_;
+  bool snapshot_is_damaged_ = false;
   nopaxos::Slot last_;                 // Of the log, after the latest write.
   nopaxos::Slot highest_{UINT64_MAX};  // No segment's `highest` is later.
   std::size_t trimmed_segments_ = 0;   // At the front. The next segment's header will free them.

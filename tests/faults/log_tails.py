@@ -268,7 +268,30 @@ def earlier_release() -> None:
     verdict(refused and '"cordon' in shown, f"refused beside the old replica: {refused}; {shown}")
 
 
+def earlier_and_damaged() -> None:
+    """A log of 0.5.0 that is damaged from its start ends at slot 0, as an empty one does. But it has writes beyond the damage."""
+    site = Site(max_ttl="1s", program=program_of("0.5.0"))
+    damaged, behind, lost = site.replicas
+    site.restart([behind])
+    behind.stop()
+    site.desk.must("cordon", name := fresh_name() * 12)
+    site.desk.must("cordon", "beyond")
+    for machine in site.servers():
+        machine.stop()
+    for file in need([file for file in damaged.data.glob("journal-*") if name.encode() in file.read_bytes()], "no cordon"):
+        with file.open("r+b") as opened:
+            size = file.read_bytes().index(name.encode()) + 40 - 192
+            opened.seek(192)
+            opened.write(os.urandom(size))
+    lost.lose_disk()
+    for machine in site.servers():
+        machine.start()
+    verdict(bool(within(30, lambda: "replica 0 runs an earlier release" in site.desk.cli("accept-loss").stderr)),
+            last_line(site.desk.cli("accept-loss").stderr))
+
+
 {"follower": follower, "elsewhere": elsewhere, "removed-proxy": removed_proxy, "second-attempt": second_attempt,
  "refused-uncordon": lambda: deposed_leader(True), "unknown-cordon": lambda: deposed_leader(False),
  "resolved-cordon": lambda: deposed_leader(False, is_saved=True), "failed-condition": failed_condition,
- "lowered-limit": lowered_limit, "long-and-on-disk": long_and_on_disk, "earlier-release": earlier_release}[sys.argv[1]]()
+ "lowered-limit": lowered_limit, "long-and-on-disk": long_and_on_disk, "earlier-release": earlier_release,
+ "earlier-and-damaged": earlier_and_damaged}[sys.argv[1]]()

@@ -206,6 +206,25 @@ TEST(Scrub, APowerCutAtAnyWriteLosesNothingWhileTheLogIsWrittenAgain) {
   EXPECT_THAT(finished, testing::AllOf(testing::Gt(0), testing::Lt(200)));
 }
 
+TEST(Scrub, NoSegmentIsDroppedUntilADamagedSnapshotIsReplaced) {
+  Scrubbing machine;
+  machine.append(200);
+  machine.snapshot(machine.last, Scrubbing::state());
+  const auto oldest = [&] {
+    return take_inventory(machine.disk, kOwner).segments.found.back().header.oldest;
+  };
+  const SegmentNumber covered = oldest();
+  machine.overwrite(machine.latest_snapshot().file, kPage);
+  while (machine.alarms == 0) machine.scrub();
+  machine.append(1);
+  const std::size_t files = machine.disk.files().size();
+  for (int i = 0; i < 10; ++i) machine.append(0);
+  EXPECT_EQ(oldest(), covered);
+  EXPECT_EQ(machine.disk.files().size(), files);
+  machine.run(10);
+  EXPECT_GT(oldest(), covered);
+}
+
 TEST(Scrub, RepeatedDamageDoesNotPileUpSegmentsThatTheLogStillNeeds) {
   Layout layout = kTiny;
   layout.max_segments = 16;

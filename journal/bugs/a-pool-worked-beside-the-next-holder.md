@@ -54,6 +54,11 @@ The first design raised in the thread wherever it stood. But a thread mostly yie
 An independent test of this fix found two gaps. It matched those functions by name alone, so a user's own `release()` was never cancelled (review-c1).
 And it took `BrokenProcessPool` for the job's end, though a worker can outlive the pool's `SIGTERM` (review-c2). Such a job now stays in its blocks, which costs the name a TTL.
 
+Each of those two fixes caused a bug, which the next independent test found.
+
+- A job of a broken pool also kept the fence up, which killed a healthy program after its block had ended (review-d1). A fence cannot reach a worker, so such a job now keeps only the name. The fence is lowered once the block's other jobs have ended. `test_a_broken_pool_does_not_keep_a_fence_up`.
+- The list of modules left out `multiprocessing.synchronize`. A job got its lock and its exception together, and the lock stayed taken for ever (review-d3). That module is now listed, and so is `importlib._bootstrap`, by reading alone. The cost is that review-d4, below, applies to their locks too. `test_a_cancelled_thread_leaves_no_lock_of_multiprocessing_taken`.
+
 **Cost.** A program that submits jobs in blocks has one more thread. A job in a worker process costs a thread and a timer.
 An empty job in a block took 160 to 200 µs in a thread, against 90 to 140 in 0.5.0, and 650 µs in a process, against 220 to 370. Those are medians of 1,500, in three alternate runs, on 32 cores with a load of 130. While the job's end waited for the guard's thread, it took 3.9 ms.
 A worker that is paused for most of a TTL is killed though the lease is good, and so is one whose `shield` a stalled loop has not seen.
@@ -64,3 +69,7 @@ A worker that is paused for most of a TTL is killed though the lease is good, an
 
 A thread's job that swallows the exception, or stays in one call into C, goes on. Only the death of the program stops it, and a fence does that. The processes that a job has started go on too.
 `test_a_thread_that_swallows_its_cancellation_is_stopped` is expected to fail.
+
+A job whose time comes while it waits in one of the listed functions has no exception pending. Once it has the lock, it runs until the interrupter next gets the interpreter's lock: 26,077 and 43,331 short steps in two runs (review-d4).
+The thread would have to raise by itself as that function returns. A trace function could do that, but Python 3.11 has no public call that sets one for another thread, and tracing every job from its start would slow it and displace debuggers. That was not tried.
+`test_a_thread_that_waited_at_a_condition_takes_no_further_step` is expected to fail.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ctypes
 import logging
+import math
 import multiprocessing
 import os
 import select
@@ -13,7 +14,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path
 from typing import Any
@@ -155,6 +156,36 @@ def test_a_broken_pool_does_not_show_that_its_job_has_ended(name: str, tmp_path:
     assert not (tmp_path / "harm").exists()
 
 
+FENCED = """
+import asyncio, concurrent.futures, contextlib, os, sys, threading, tidelock
+from support import patient
+from test_begun_jobs import TTL
+
+async def main(name, leaves_a_job):
+    loop, ended = asyncio.get_running_loop(), threading.Event()
+    async with tidelock.AsyncClient(patient()) as client:
+        with concurrent.futures.ProcessPoolExecutor(1) as pool:
+            pool.submit(int).result()
+            async with await client.acquire(name, ttl=TTL, wait=60) as lease:
+                lease.fence()
+                with contextlib.suppress(concurrent.futures.BrokenExecutor):
+                    await loop.run_in_executor(pool, os._exit, 1)
+                if leaves_a_job:
+                    loop.run_in_executor(None, ended.wait)
+        ended.set()
+        async with tidelock.AsyncClient(patient()) as rival:
+            await (await rival.acquire(name, ttl=60, wait=60)).release()
+
+asyncio.run(main(sys.argv[1], sys.argv[2] == "True"))
+"""
+
+
+@pytest.mark.parametrize("leaves_a_job", [False, True])
+def test_a_broken_pool_does_not_keep_a_fence_up(name: str, leaves_a_job: bool) -> None:
+    command = [sys.executable, "-c", FENCED, name, str(leaves_a_job)]
+    subprocess.run(command, cwd=Path(__file__).parent, check=True, timeout=120)
+
+
 @pytest.mark.parametrize("kind", ["threads", "spawn"])
 def test_a_shielded_job_goes_on(name: str, tmp_path: Path, kind: str) -> None:
     with pool_of(kind, tmp_path) as pool:
@@ -275,3 +306,46 @@ def test_a_cancelled_thread_leaves_no_lock_of_logging_taken() -> None:
         done.set()
         other.join(30)
         assert not other.is_alive()
+
+
+def sleep_for_ever() -> None:
+    while True:
+        time.sleep(0.005)
+
+
+def fall_due_at(lock: Any, work: Callable[[], None]) -> Future[None]:
+    """A job's time comes while it waits for the lock. Returns when that job has ended."""
+
+    def job() -> None:
+        with lock:
+            work()
+
+    due = math.inf
+    with ThreadPoolExecutor(1) as pool, ThreadPoolExecutor(1) as witness, lock:
+        thread = pool.submit(threading.get_ident).result()
+        ended = pool.submit(interrupter().call, lambda: due, job)
+        waits = type(lock).__enter__.__code__
+        eventually(lambda: sys._current_frames()[thread].f_code is waits)
+        due = -math.inf
+        with pytest.raises(Interruption):  # Jobs are reviewed in the order in which they began.
+            witness.submit(interrupter().call, now, sleep_for_ever).result(60)
+    return ended
+
+
+def test_a_cancelled_thread_leaves_no_lock_of_multiprocessing_taken() -> None:
+    lock = multiprocessing.Lock()
+    with pytest.raises(Interruption):
+        fall_due_at(lock, sleep_for_ever).result()
+    assert lock.acquire(block=False)
+
+
+@pytest.mark.xfail(reason="a known issue: the cancellation follows the lock by some milliseconds")
+def test_a_thread_that_waited_at_a_condition_takes_no_further_step() -> None:
+    steps: list[None] = []
+    interval = sys.getswitchinterval()
+    sys.setswitchinterval(60)  # The job keeps the interpreter's lock, however busy the machine is.
+    try:
+        fall_due_at(threading.Condition(), lambda: steps.append(None))
+    finally:
+        sys.setswitchinterval(interval)
+    assert not steps

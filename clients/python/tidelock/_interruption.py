@@ -17,7 +17,9 @@ _LONGEST_NAP = 0.05
 _NAP_FOR_A_LOCK = 0.001
 # An exception in one of these could leave a lock taken for ever. A user's function of such a name
 # is no exception, since it may be the job's work.
-_MODULES_OF_LOCKS = frozenset({"logging", "threading"})
+_MODULES_OF_LOCKS = frozenset(
+    {"importlib._bootstrap", "logging", "multiprocessing.synchronize", "threading"}
+)
 _LOCKING = frozenset(
     {"acquire", "release", "__enter__", "__exit__", "_acquireLock", "_releaseLock"}
     | {"_acquire_restore", "_release_save"}

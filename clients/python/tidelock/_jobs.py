@@ -46,7 +46,7 @@ class Job:
     _future: asyncio.Future[Any] | None = None
     _process_call: ProcessCall | None = None
     shielded = _is_withdrawn = False
-    _is_lost = False  # Its pool has broken. Its worker may go on, and will never report.
+    is_lost = False  # Its pool has broken. Its worker may go on, and will never report.
 
     def __init__(self, blocks: list[BlockView], creator: Member | None) -> None:
         self._blocks, self._creator, self._submitted_at = blocks, creator, now()
@@ -91,7 +91,7 @@ class Job:
 
     def free_from(self, block: BlockView) -> None:
         """The block has ended without doubt. That lets a job go on, if it is still wanted."""
-        if self._future and not (self._future.done() or self._is_lost):
+        if self._future and not (self._future.done() or self.is_lost):
             self._freed_from.add(block)
             self._grant_permits()
 
@@ -180,7 +180,7 @@ class Job:
     def _on_answer(self, submitted: Future[Any]) -> None:
         """For any thread."""
         if not submitted.cancelled():
-            self._is_lost = isinstance(submitted.exception(), BrokenExecutor)
+            self.is_lost = isinstance(submitted.exception(), BrokenExecutor)
         if not was_declined(submitted):
             self._end()
         try:
@@ -220,7 +220,7 @@ class Job:
             self._end()
 
     def _end(self) -> None:
-        if self._is_lost:
+        if self.is_lost:
             return
         for block in self._blocks:
             block.jobs.discard(self)

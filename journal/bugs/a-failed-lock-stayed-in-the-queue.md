@@ -19,3 +19,19 @@ And a wait that an outage ended failed as `no leader`, which says that nothing h
 **Cost.** A barrier for each withdrawal, a timer for each call that has a deadline, a guard on each join, and a second watcher for each waiter.
 
 **What is left.** The key stays if the front dies first, as it does with an etcd member. So it does if the cluster has forgotten the front's client before that put is resolved.
+
+## A withdrawal took a live waiter's key
+
+**Found by:** an independent test (review-d2, the rest of review-c3). The guard on the put helps only if the front already knows that the call is over. Otherwise the abandoned call's put lands on its retry's key, the cancellation follows, and the withdrawal deletes the key. The retry failed as `session is expired`. With no fault, 21 to 57 of 300 clients saw that, if each gave a call up after 0.5 ms.
+
+**Cause.** The key does not say whether the calls that put it earlier still wait. Only their own fronts know.
+
+**Fix.** A live waiter whose key another call has withdrawn joins again. It tells a withdrawal from the mirror's history: the key went after another call's put, and while it was not first in the queue. A holder's key is always first, so an `Unlock` revives no call. To join again is what a new call does, so the rules for grants and withdrawals are unchanged. If the lease has gone, the put fails, and the call ends as `session is expired`.
+
+We rejected "withdraw only a key that this call created". The key of two cancelled calls would stay, and block everybody, which is the first bug again.
+
+**Test.** `TestAWaiterWhoseKeyAnotherCallWithdrawsJoinsAgain`.
+
+**Cost.** A client's own deletion of a waiting key that two calls share looks like a withdrawal, so the earlier call joins again, where it used to fail.
+
+**Still open.** The waiter joins at the back, since a place is a key's creation revision (`TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater`). To keep it, the cluster would have to count the calls that wait with a key. And a waiter still fails if its front has lost the history of the deletion to a compaction.

@@ -2,6 +2,9 @@
 // Each contender has the key NAME/LEASE, and the one whose key is oldest holds the lock or leads.
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "etcd/services.h"
 
 namespace tidelock::etcd {
@@ -63,6 +66,7 @@ class Alert final : public Watcher {
 
 // A Lock or a Campaign. Calls with one lease share a key, and each puts it. A failed call's
 // withdrawal may come at any time, so it is guarded to fail if another call can have the lock.
+// It cannot know whether another call still waits with the key, so such a call joins again.
 class Contender final : public Session, public std::enable_shared_from_this<Contender> {
  public:
   enum class For : bool { kLock, kElection };
@@ -106,7 +110,10 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     join_timer_.set(kNever);
     if (was_overtaken) return;
     joined_ = revision_of(response.header().revision());
-    if (failure != nullptr) call_->finish(*failure);
+    if (failure != nullptr) {
+      const bool has_expired = created_ != Revision{} && failure == &error::kLeaseNotFound;
+      call_->finish(has_expired ? error::kSessionExpired : *failure);
+    }
     if (call_->is_over()) return joined_ != Revision{} ? withdraw() : void();
     created_ = core_.mirror().find(key_, joined_)->created;
     if (predecessor(joined_) == nullptr && has_its_key()) return win();
@@ -128,12 +135,30 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     return last;
   }
 
+  // Whether the key went as try_to_withdraw() takes one: after another call's put, and while it was
+  // not first in the wait queue. A holder's Unlock never looks so.
+  [[nodiscard]] bool was_withdrawn_by_another() const {
+    const Mirror& mirror = core_.mirror();
+    const auto ours_at = [&](std::uint64_t at) {
+      const Version* key = mirror.find(key_, Revision{at});
+      return key != nullptr && key->created == created_ ? key : nullptr;
+    };
+    const std::uint64_t from = std::max(joined_, mirror.kept_from()).value;
+    if (from >= mirror.revision().value || ours_at(from) == nullptr) return false;
+    const auto since = std::views::iota(from, mirror.revision().next().value);
+    const std::uint64_t gone = *std::ranges::partition_point(since, ours_at);
+    return ours_at(gone - 1)->revision != joined_ && predecessor(Revision{gone}) != nullptr;
+  }
+
   // The change that ends a wait may be old news, and the key may have gone since. So a grant
   // follows a barrier that began after the wait.
   void look(bool is_fresh) {
     if (call_->is_over()) return;
     stop_watching();
-    if (!has_its_key()) return call_->finish(error::kSessionExpired);
+    if (!has_its_key()) {
+      if (was_withdrawn_by_another()) return join(request_.lease());
+      return call_->finish(error::kSessionExpired);
+    }
     if (const Version* ahead = predecessor(core_.mirror().revision())) {
       for (const ByteView key : {ahead->key->text(), ByteView(key_)}) {
         core_.watchers.add(alerts_.emplace_back(

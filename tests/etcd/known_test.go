@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	lpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/protobuf/proto"
@@ -25,6 +27,32 @@ func knownIssue(t *testing.T, isFixed bool) {
 		t.Fatal("this known issue did not show; if it is fixed, take it out of docs/known-issues.md")
 	}
 	t.Skip("failed as expected, a known issue")
+}
+
+// A known issue: a withdrawal cannot know that another call still waits with the key.
+func TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	client := connect(t, c.Etcd)
+	must(client.Put(ctx, "job/holder", ""))
+	request := &lpb.LockRequest{Name: []byte("job"), Lease: int64(must(client.Grant(ctx, 600)).ID)}
+	await := func(least int64) (created int64) {
+		eventually(t, "a call joined", func() bool {
+			for _, kv := range must(client.Get(ctx, fmt.Sprintf("job/%x", request.Lease))).Kvs {
+				created = kv.CreateRevision
+				return kv.Version >= least
+			}
+			return false
+		})
+		return created
+	}
+	go lpb.NewLockClient(client.ActiveConnection()).Lock(ctx, request)
+	place := await(1)
+	brief, cancel := context.WithCancel(ctx)
+	go lpb.NewLockClient(client.ActiveConnection()).Lock(brief, request)
+	await(2)
+	cancel()
+	eventually(t, "the retry lost its place, as the known issue says", func() bool { return await(1) != place })
+	knownIssue(t, false)
 }
 
 // A known issue: renewals share the core's one queue with reads.

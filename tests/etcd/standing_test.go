@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -137,6 +138,45 @@ func TestAnAbandonedLockLeavesItsRetryInTheQueue(t *testing.T) {
 	eventually(t, "the retry joined", func() bool { return count(ctx, client, "job/") == 2 })
 	heal()
 	f.end(syscall.SIGTERM) // It first sees its put, and any withdrawal, through.
+	must(service.Unlock(ctx, &lpb.UnlockRequest{Key: held.Key}))
+	check(<-retry)
+}
+
+// The first try's put lands on its retry's key, and only then is it cancelled.
+func TestAWaiterWhoseKeyAnotherCallWithdrawsJoinsAgain(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	client := connect(t, c.Etcd)
+	service, name := lpb.NewLockClient(client.ActiveConnection()), []byte("job")
+	held := must(service.Lock(ctx, &lpb.LockRequest{Name: name, Lease: int64(must(client.Grant(ctx, 600)).ID)}))
+	share := func(second context.Context) (lease clientv3.LeaseID, first chan error) {
+		lease, first = must(client.Grant(ctx, 600)).ID, make(chan error, 1)
+		request := &lpb.LockRequest{Name: name, Lease: int64(lease)}
+		awaitVersion := func(version int64) {
+			eventually(t, "a call joined", func() bool {
+				kvs := must(client.Get(ctx, fmt.Sprintf("job/%x", lease))).Kvs
+				return len(kvs) == 1 && kvs[0].Version == version
+			})
+		}
+		go func() { _, err := service.Lock(ctx, request); first <- err }()
+		awaitVersion(1)
+		go service.Lock(second, request)
+		awaitVersion(2)
+		return lease, first
+	}
+
+	// A shared key that goes with its lease still ends the wait.
+	lease, ended := share(ctx)
+	must(client.Revoke(ctx, lease))
+	expectError(t, concurrency.ErrSessionExpired)(nil, <-ended)
+
+	brief, cancel := context.WithCancel(ctx)
+	lease, retry := share(brief)
+	cancel()
+	eventually(t, "the retry ended or joined again", func() bool {
+		kvs := must(client.Get(ctx, fmt.Sprintf("job/%x", lease))).Kvs
+		return len(retry) > 0 || len(kvs) == 1 && kvs[0].Version == 1
+	})
+	expect(t, "the calls that ended while the lock was held", len(retry), 0)
 	must(service.Unlock(ctx, &lpb.UnlockRequest{Key: held.Key}))
 	check(<-retry)
 }

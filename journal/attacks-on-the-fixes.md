@@ -14,7 +14,7 @@ Three independent tests took 8d938d14 as a whole. Four more each read a group of
 
 review-c4 was a false sentence in the manual: etcd ends such a watch too.
 
-**The fixes were the riskiest code.** The tests of the whole found no loss and no second holder in 15 finds. The tests of the fixes found ten in 18, though every fix had a test that failed without it. Three mistakes recurred.
+**The fixes were the riskiest code.** The tests of the whole found no loss and no second holder in 15 finds. The tests of the fixes found ten in 18, though the fixes had tests of their own. Three mistakes recurred.
 
 - **The fix guarded the path of the report, and not the place of the harm.** a1 and d6 are one bug, by two callers. It ended when the rule moved to the line that drops a segment.
 - **The fix lived in one program of two.** A new command beside an old replica, or the reverse, brought the bug back (b1, b2, d5).

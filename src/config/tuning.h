@@ -36,6 +36,7 @@ void each_tuning_key(auto& config, auto key) {
   key("min_unanswered_slots", protocol.min_unanswered_slots, 4U, 1U << 20);
   key("max_unanswered_slots", protocol.max_unanswered_slots, 4U, 1U << 20);
   key("repair_window_slots", protocol.repair_window_slots, 1U, 1U << 20);
+  key("relay_above_bytes_per_second", protocol.relay_above_bytes_per_second, 0U, kMaxTunedBytes);
   key("frontend_window", protocol.flow.window.ordinary, 16U, 1U << 20);
   key("frontend_urgent_window", protocol.flow.window.urgent, 16U, 1U << 20);
   key("frontend_timeouts", protocol.frontend_timeouts, 2U, 10'000U);

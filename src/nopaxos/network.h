@@ -14,6 +14,10 @@ class Network {
   virtual void send(Node to, const Message& message) = 0;
   // From a sequencer to every replica: IP multicast where there is any, otherwise a copy each.
   virtual void multicast(const Message& message) = 0;
+  // The same, but the replicas in `spared` need no copy.
+  virtual void multicast_but(const ReplicaSet& /*spared*/, const Message& message) {
+    multicast(message);
+  }
 };
 
 }  // namespace tidelock::nopaxos

@@ -30,7 +30,7 @@ using Runs = std::vector<Run>;
 
 // ---- The normal path
 
-// Sequencer to replicas. Replicas also send it to repair each other's gaps.
+// Sequencer to replicas. Replicas also relay it, and send it to repair each other's gaps.
 struct Stamp {
   SessionNumber session;
   Slot slot;
@@ -49,6 +49,16 @@ struct Heartbeat {
   Slot answered;  // Up to here, clients have had their results, and no batch keeps being lost.
   ReplicaSet reaches{};  // The replicas whose Pings it has just had.
   Duration clock{};
+};
+
+// For each replica, the follower that passes it the stamps. Nothing if the sequencer sends them.
+using Relays = std::array<std::optional<ReplicaIndex>, kMaxReplicas>;
+
+// From cluster version 5. Sequencer to replicas, before a round of stamps. For the replicas that
+// get those from a relay, it is what shows that they hear the sequencer.
+struct RelayPlan {
+  Heartbeat heartbeat;
+  Relays relays{};
 };
 
 // A replica tells a sequencer, standby or not, that it hears that sequencer.
@@ -365,15 +375,14 @@ struct PromiseWithEvidence {
   DiskEvidence evidence;
 };
 
-using Message =
-    std::variant<Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest, GapCommit, Sync,
-                 SyncReply, Suspicion, StartViewChange, DoViewChange, StartView, LogRequest,
-                 LogEntry, SessionRequest, SessionCommitted, SnapshotRequest, SnapshotOffer,
-                 SnapshotPending, ChunkRequest, Chunk, SessionEnding, Ping, Upstream, Downstream,
-                 Invitation, LinkCheck, Detoured, StateFingerprint, WithGroup<Votes>,
-                 WithGroup<Ping>, WithGroup<Suspicion>, WithGroup<DoViewChange>, MemberNews, Echo,
-                 EchoReply, ConfirmRequest, Confirmation, ReadBatch, ReadResults,
-                 PromiseWithEvidence, FetchRequest, FetchResult, PlacedResults, VersionCommitted>;
+using Message = std::variant<
+    Stamp, Heartbeat, Votes, Results, ResultsRequest, GapRequest, GapCommit, Sync, SyncReply,
+    Suspicion, StartViewChange, DoViewChange, StartView, LogRequest, LogEntry, SessionRequest,
+    SessionCommitted, SnapshotRequest, SnapshotOffer, SnapshotPending, ChunkRequest, Chunk,
+    SessionEnding, Ping, Upstream, Downstream, Invitation, LinkCheck, Detoured, StateFingerprint,
+    WithGroup<Votes>, WithGroup<Ping>, WithGroup<Suspicion>, WithGroup<DoViewChange>, MemberNews,
+    Echo, EchoReply, ConfirmRequest, Confirmation, ReadBatch, ReadResults, PromiseWithEvidence,
+    FetchRequest, FetchResult, PlacedResults, VersionCommitted, RelayPlan>;
 
 // Votes and promises carry the membership at the end of the sender's log. Pings and pre-votes carry
 // the latest that the sender knows to be committed.

@@ -6,6 +6,7 @@
 
 #include "base/spare_buffers.h"
 #include "nopaxos/asks.h"
+#include "nopaxos/normal/relay.h"
 #include "nopaxos/state/context.h"
 #include "nopaxos/state/log.h"
 
@@ -18,6 +19,7 @@ class GapRepair {
   GapRepair(Context& context, const Log& log);
 
   void add(Node from, const Stamp& stamp);
+  void receive(const RelayPlan& plan);
   // The session is known to have stamped every slot up to `slot`.
   void note_stamped(SessionNumber session, Slot slot);
 
@@ -45,7 +47,11 @@ class GapRepair {
     Bytes remove(Buffer::iterator stamp);
 
     SessionNumber session;
-    Slot horizon;
+    Slot horizon;  // What is missing up to here is a gap.
+    // Stamps up to here may still be on their way through a relay, which has been silent since
+    // then.
+    Slot announced;
+    Instant awaited_since;
     Buffer buffer;
     std::size_t bytes = 0;
     Asks asks;
@@ -54,11 +60,13 @@ class GapRepair {
   // Null if that session's stamps are not kept.
   [[nodiscard]] const Stamps* find(SessionNumber session) const;
   [[nodiscard]] Stamps* find(SessionNumber session);
+  [[nodiscard]] Stamps* keep(SessionNumber session);  // Likewise, but it may begin to keep them.
   void ask_half_of_the_peers(unsigned turn, ReplicaIndex leader, const Message& request) const;
   [[nodiscard]] bool is_recent(const Stamps& stamps, Slot slot) const;
 
   Context& context_;
   const Log& log_;
+  Relay relay_{context_};
   Stamps latest_;  // Of the highest session that has stamped. Only a committed session can have.
   // Of the log's session, if that is lower. The log may never get to the other, which can be of
   // another set of disks.

@@ -110,12 +110,21 @@ Weather draw_storm(Random& random, Weather weather) {
 
 }  // namespace
 
+// Stories name seeds whose runs must stay as they are, and none of those has one of these lots.
+Plan with_drawn_relays(Plan plan) {
+  std::uint64_t& above = plan.settings.relay_above_bytes_per_second;
+  const std::uint64_t lot = plan.seed % 11;
+  if (lot >= 8) above = 0;
+  if (lot == 2 || lot == 4) above = lot * (4 << 10);
+  return plan;
+}
+
 Plan Plan::draw(std::uint64_t seed) {
   Random random(~seed);
   if (seed % kFleetSeeds == 0) return draw_fleet_plan(seed);
   const Weather weather{.delay = random.spread(20us, 1ms), .jitter = random.spread(1us, 300us)};
   const auto sequencers = random.one_of<std::uint8_t>({2, 2, 3});
-  return {
+  return with_drawn_relays({
       .seed = seed,
       .settings = draw_settings(random, sequencers),
       .layout = draw_layout(random),
@@ -138,7 +147,7 @@ Plan Plan::draw(std::uint64_t seed) {
                     .thread_share = random.one_of({0.0, 0.3, 1.0}),
                     .thread_delay = random.spread(10us, 3ms),
                     .spread_from = random.one_of<std::size_t>({0, 2, ExecutionPlan().spread_from})},
-  };
+  });
 }
 
 }  // namespace tidelock::sim

@@ -123,4 +123,7 @@ inline Plan logging_reads(Plan plan = {}) {
   return plan;
 }
 
+// Followers relay its stamps never, always, or whenever its clients are busy.
+[[nodiscard]] Plan with_drawn_relays(Plan plan);
+
 }  // namespace tidelock::sim

@@ -22,6 +22,8 @@ inline constexpr auto kProbeNames = std::to_array<std::string_view>({
     "old cluster lifted",
     "upgrade finalized",
     "compact batch",
+    "relays changed",
+    "relaying ended",
     "configuration changed",
     "operator trusted the disks",
 

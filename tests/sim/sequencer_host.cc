@@ -71,6 +71,12 @@ void SequencerHost::on_sending(const Message& message) {
   if (const auto* stamp = std::get_if<Stamp>(&message)) {
     world_.invariants.on_stamp(status().session.sequencer, *stamp);
   }
+  if (const auto* plan = std::get_if<RelayPlan>(&message)) {
+    const Relays before = std::exchange(relays_, plan->relays);
+    if (before != Relays{} && before != relays_) {
+      world_.probes.hit(relays_ == Relays{} ? "relaying ended" : "relays changed");
+    }
+  }
   if (const auto* batch = std::get_if<ReadBatch>(&message)) world_.invariants.on_read_batch(*batch);
 }
 

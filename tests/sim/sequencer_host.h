@@ -37,6 +37,7 @@ class SequencerHost final : public FrontendHost {
   std::optional<std::uint8_t> listed_proxies_;
   std::unique_ptr<nopaxos::Sequencer> sequencer_;
   std::vector<Packet> mailbox_;  // Messages between the sequencer and its own frontend.
+  nopaxos::Relays relays_{};     // In the last plan that it sent.
 };
 
 }  // namespace tidelock::sim

@@ -16,7 +16,9 @@ void Relay::receive(const RelayPlan& plan) {
 void Relay::pass_on(const Stamp& stamp) const {
   if (!holds(stamp.session)) return;
   context_.for_each_peer([&](ReplicaIndex peer) {
-    if (plan_.relays[peer] == context_.self) context_.send(peer, stamp);
+    if (plan_.relays[peer] != context_.self) return;
+    context_.send(peer, stamp);
+    context_.events.count(Event::kStampRelayed);
   });
 }
 

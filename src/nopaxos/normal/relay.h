@@ -8,7 +8,7 @@ namespace tidelock::nopaxos {
 // plan only causes gaps, or needless copies.
 class Relay {
  public:
-  explicit Relay(const Context& context) : context_(context) {}
+  explicit Relay(Context& context) : context_(context) {}
 
   void receive(const RelayPlan& plan);
   // For each stamp that comes from the sequencer unasked.
@@ -23,7 +23,7 @@ class Relay {
     return session == plan_.heartbeat.session && context_.now() < holds_until_;
   }
 
-  const Context& context_;
+  Context& context_;
   RelayPlan plan_;
   Instant holds_until_;
 };

@@ -113,7 +113,8 @@ Plan peak_plan(const Scenario& scenario, double scale, std::uint64_t seed) {
 }
 
 Plan draw_fleet_plan(std::uint64_t seed) {
-  return draw_fleet_plan(seed, scenarios()[seed / Plan::kFleetSeeds % scenarios().size()]);
+  return with_drawn_relays(
+      draw_fleet_plan(seed, scenarios()[seed / Plan::kFleetSeeds % scenarios().size()]));
 }
 
 Plan draw_fleet_plan(std::uint64_t seed, const Scenario& scenario) {

@@ -117,7 +117,7 @@ Plan draw_matrix_plan(std::uint64_t seed) {
     plan.layout.max_segments = random.one_of<std::size_t>({8, 1 << 20});
     plan.ballast = random.one_of({0U, 80U});
   }
-  return plan;
+  return with_drawn_relays(plan);
 }
 
 void live_with_lasting_faults(Cluster& cluster) {

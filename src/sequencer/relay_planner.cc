@@ -9,6 +9,18 @@
 
 namespace tidelock::nopaxos {
 
+// It stays busy through a stall, since the backlog that follows needs the link most.
+void RelayPlanner::note_stamp(std::size_t bytes, Instant now) {
+  if (now - period_began_at_ >= timing_.timeout) {
+    period_began_at_ = now;
+    copied_bytes_ = 0;
+  }
+  copied_bytes_ += bytes * commit_tracker_.group().size();
+  const double per_second = static_cast<double>(copied_bytes_) * (1.0s / timing_.timeout);
+  if (per_second > static_cast<double>(settings_.relay_above_bytes_per_second))
+    busy_until_ = now + timing_.calm;
+}
+
 void RelayPlanner::note_votes(ReplicaIndex from, const Votes& votes, Instant now) {
   if (votes.view.leader >= kMaxReplicas || votes.view < view_) return;
   view_ = votes.view;
@@ -16,12 +28,11 @@ void RelayPlanner::note_votes(ReplicaIndex from, const Votes& votes, Instant now
 }
 
 bool RelayPlanner::plan(const ReplicaSet& reaches, Instant now) {
-  measure(now);
   const bool relays =
       replicas_can_relay_ && !settings_.has_ip_multicast && view_ && now < busy_until_;
   const Relays before = std::exchange(relays_, relays ? choose(reaches) : Relays{});
   if (relays_ == before && (relays_ == Relays{} || now < announce_at_)) return false;
-  announce_at_ = now + timing_.resend_interval;
+  announce_at_ = now + timing_.heartbeat / 2;
   return true;
 }
 
@@ -29,18 +40,6 @@ ReplicaSet RelayPlanner::relayed() const {
   ReplicaSet relayed{};
   std::ranges::transform(relays_, relayed.begin(), [](auto relay) { return relay.has_value(); });
   return relayed;
-}
-
-// It stays busy through a stall, since the backlog that follows needs the link most.
-void RelayPlanner::measure(Instant now) {
-  const std::chrono::duration<double> period = now - period_began_at_;
-  if (period < timing_.timeout) return;
-  period_began_at_ = now;
-  const auto copies =
-      static_cast<double>(std::exchange(bytes_, 0) * commit_tracker_.group().size());
-  if (copies / period.count() >= static_cast<double>(settings_.relay_above_bytes_per_second)) {
-    busy_until_ = now + timing_.calm;
-  }
 }
 
 Relays RelayPlanner::choose(const ReplicaSet& reaches) const {

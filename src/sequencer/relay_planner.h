@@ -19,7 +19,7 @@ class RelayPlanner {
       : settings_(settings), commit_tracker_(commit_tracker), period_began_at_(now) {}
 
   void note_version(ClusterVersion version) { replicas_can_relay_ |= version >= kVersion5; }
-  void note_stamp(std::size_t bytes) { bytes_ += bytes; }
+  void note_stamp(std::size_t bytes, Instant now);
   // Call it before the commit tracker has them.
   void note_votes(ReplicaIndex from, const Votes& votes, Instant now);
   // Call it before a round of stamps. Returns whether the replicas must be sent the plan first.
@@ -29,7 +29,6 @@ class RelayPlanner {
   [[nodiscard]] ReplicaSet relayed() const;  // They need no copy from the sequencer.
 
  private:
-  void measure(Instant now);
   [[nodiscard]] Relays choose(const ReplicaSet& reaches) const;
 
   const Settings& settings_;
@@ -37,7 +36,7 @@ class RelayPlanner {
   const CommitTracker& commit_tracker_;
   bool replicas_can_relay_ = false;
   Instant period_began_at_;
-  std::uint64_t bytes_ = 0;  // Stamped in this period.
+  std::uint64_t copied_bytes_ = 0;  // In this period, if every replica got its own copy.
   Instant busy_until_ = Instant::min();
   std::optional<View> view_;  // The latest that any replica has voted in.
   // When each last voted for all that was committed.

@@ -82,6 +82,7 @@ void Findings::add(const Findings& more) {
   examples.resize(std::min(examples.size(), kMaxExamples));
   records += more.records;
   live_leases_lost += more.live_leases_lost;
+  changes_untold += more.changes_untold;
   known_late_expiries += more.known_late_expiries;
   losses.insert(losses.end(), more.losses.begin(), more.losses.end());
   losses.resize(std::min(losses.size(), kMaxExamples));

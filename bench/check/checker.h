@@ -27,7 +27,7 @@ enum class Breach : std::uint8_t {
   kReentered,   // A client was granted, or queued for, a name that it certainly held or awaited.
   kLateExpiry,  // A lease was seen held over a second after its deadline, stalls allowed for.
   kPreloadMissing,  // After the run, the answer about a preloaded lease did not show it held.
-  kMissedChange,    // A watcher of a name was not told of a grant or a release.
+  kMissedChange,    // A watcher of a name skipped a grant or a release.
   kWrongChange,
 };
 inline constexpr std::array<std::string_view, 15> kBreachNames{
@@ -62,6 +62,7 @@ struct Findings {
   std::vector<Example> examples;
   std::uint64_t records = 0;
   std::uint64_t live_leases_lost = 0;
+  std::uint64_t changes_untold = 0;  // Those that a watcher had not yet reached when it stopped.
   // Leases that outlasted P8a while most proxies were down or most renewals were slow.
   std::uint64_t known_late_expiries = 0;
   std::vector<std::vector<Operation>> losses;  // The last operations on some of those leases.

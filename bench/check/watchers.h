@@ -8,7 +8,8 @@
 
 namespace tidelock::bench {
 
-// Every grant and release that a client saw must have reached every watcher of its name. For each
+// Every grant and release that a client saw must have reached every watcher of its name. A watcher
+// that lacks one has skipped it if it got past it, and is otherwise only behind. For each
 // population, this returns how much later than that client they were told, from `start` on.
 [[nodiscard]] std::vector<std::vector<Duration>> check_watchers(const Archive& archive,
                                                                 std::span<const Hearing> hearings,

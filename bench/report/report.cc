@@ -113,6 +113,7 @@ void add_watchers(const Report& report, Json& out) {
                                {"lag_p99_ms", in_ms(lag.p99)},
                                {"lag_max_ms", in_ms(lag.max)}});
   }
+  out["changes_untold"] = report.findings.changes_untold;
   out["watch_lag_p99_ms"] = report.watch_lags.empty() ? Json() : Json(in_ms(worst));
 }
 
@@ -252,6 +253,7 @@ std::vector<std::string_view> Report::failures() const {
   std::vector<std::string_view> keys;
   if (findings.violations() > 0) keys.emplace_back("violations");
   if (findings.live_leases_lost > 0) keys.emplace_back("live_leases_lost");
+  if (findings.changes_untold > 0) keys.emplace_back("changes_untold");
   if (recording.facts.counts.beliefs.lapsed > 0 && !plan.workload.has_outage()) {
     keys.emplace_back("beliefs_lapsed");
   }

@@ -155,6 +155,9 @@ std::string Report::summary() const {
       "{expiry_lag_p99_ms} ms after {expiries_awaited} expiries\n",
       values);
   text += describe_watchers(values["watchers"]);
+  if (values["changes_untold"] > 0) {
+    text += fill("watchers    still behind by {changes_untold} changes at the end\n", values);
+  }
   text += describe_slow_intervals(values["slow_intervals"]);
   text += describe_faults(values["faults"]);
   if (servers) {

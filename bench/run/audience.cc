@@ -56,6 +56,7 @@ class Gallery {
     }
     const std::uint32_t each = plan_.names_each;
     topics_.resize(each == 0 ? 1 : std::min(plan_.count, (plan_.keys.count + each - 1) / each));
+    hearing_.names_each = each;
     hearing_.first = plan_.keys.prefix.empty() ? 0 : names_.first(plan_.keys.prefix);
     const auto watched = each == 0 ? plan_.keys.count : topics_.size() * each;
     hearing_.end = plan_.keys.prefix.empty()
@@ -108,6 +109,7 @@ class Gallery {
     Bytes prefix;
     std::deque<Told> told;
     std::uint32_t watchers = 0;
+    std::size_t caught_up_at = SIZE_MAX;  // The fewest changes with which a watcher caught up.
   };
   struct Watcher {
     Line& line;
@@ -166,6 +168,8 @@ class Gallery {
                          : reply.outcome == client::Outcome::kDone) {
       ++finished_;
       refused_ += piece == nullptr ? 1 : 0;
+      std::size_t& fewest = watcher.topic.caught_up_at;
+      if (piece != nullptr) fewest = std::min(fewest, watcher.told);
       return;
     }
     // Real watchers do not all begin at once.
@@ -200,14 +204,16 @@ class Gallery {
   }
 
   void sum_up(const Topic& topic) {
-    for (const Told& told : topic.told) {
-      if (told.watchers < topic.watchers) break;
+    hearing_.caught_up.push_back(topic.caught_up_at != SIZE_MAX);
+    for (std::size_t i = 0; i < std::min(topic.told.size(), topic.caught_up_at); ++i) {
+      const Told& told = topic.told[i];
       const bool grants = told.kind == leases::Change::Kind::kGranted;
       const auto [found, is_new] =
           hearing_.leases.try_emplace(told.token, Hearing::Lease{told.name, told.value});
       Hearing::Lease& lease = found->second;
-      if (is_new != grants || lease.ended != kNever || lease.name != told.name) ++hearing_.wrong;
-      (grants ? lease.granted : lease.ended) = told.last_at;
+      const bool had_ended = lease.ended.last_at != kNever;
+      if (is_new != grants || had_ended || lease.name != told.name) ++hearing_.wrong;
+      (grants ? lease.granted : lease.ended) = {told.last_at, told.watchers == topic.watchers};
     }
   }
 

@@ -203,6 +203,7 @@ Entries from before release 0.5.0 use [older words](layout-and-names.md#old-word
 - [two-test-commands](two-test-commands.md): what a newcomer waits for, and what only CI runs.
 - [flaky-tests](flaky-tests.md): how stalls and stray datagrams exposed the tests that failed by chance, and the bugs behind them.
 - [length-of-ci](length-of-ci.md): one queue for the tests of real servers, and a cache for lint.
+- [disk-of-ci](disk-of-ci.md): why a whole test run needed 33 GiB, and what shrank it.
 - [bugs-found](bugs-found.md): the bugs that the tests found, by kind, with their causes and fixes.
 - [frontend-testing](frontend-testing.md): the first fleet in the simulator, and what it found in the first frontend.
 - [simulated-fleet](simulated-fleet.md): the whole fleet in the simulator, with the old flow control against the new.

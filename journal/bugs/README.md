@@ -14,6 +14,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [exit-codes-that-lied](exit-codes-that-lied.md): exit 0 with the output lost, and exit 3 after acting.
 - [exit-3-after-a-late-grant](exit-3-after-a-late-grant.md): "nothing was done" after a grant.
 - [the-bench-printed-text-under-json](the-bench-printed-text-under-json.md): three commands broke the rule of one object a line.
+- [late-watchers-counted-as-skips](late-watchers-counted-as-skips.md): the bench could not tell a watcher that was behind from one that had skipped a change.
 - [wait-healthy-approved-old-proofs](wait-healthy-approved-old-proofs.md): it approved a link that had broken before it began.
 - [handles-at-the-quota](handles-at-the-quota.md): `renew` was refused as a newcomer, and the lease passed to a waiter.
 - [run-and-its-lease](run-and-its-lease.md): a release that was given up after a second, and exit 75 for a command that never ran.

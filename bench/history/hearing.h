@@ -28,9 +28,9 @@ struct Hearing {
     return names_each == 0 ? 0 : (name - first) / names_each;
   }
 
-  Instant since;     // When the last watcher began, which is after the preload.
-  NameId first = 0;  // The names that are watched,
-  NameId end = 0;    // up to this one.
+  Instant since;                 // When the last watcher began, which is after the preload.
+  NameId first = 0;              // The names that are watched,
+  NameId end = 0;                // up to this one.
   std::uint32_t names_each = 0;  // In each topic. Zero if there is just one.
   // For each topic: whether a watcher was told, after the run, that no change was left.
   std::vector<bool> caught_up;

@@ -42,6 +42,7 @@ void digest_changes(const Archive& archive, const Hearing& hearing, const Digest
 // For each topic, a time before which some watcher has certainly passed every answered change.
 std::vector<Instant> horizons_of(const Archive& archive, const Hearing& hearing) {
   std::vector<Instant> all;
+  all.reserve(hearing.caught_up.size());
   for (const bool caught_up : hearing.caught_up) all.push_back(caught_up ? kNever : hearing.since);
   const auto use = [](std::vector<Instant>& horizons, const Watched& change) {
     if (change.told.last_at == kNever) return;

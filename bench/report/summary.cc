@@ -119,13 +119,16 @@ std::string describe_cautions(const Json& values, const LoadFigures& load) {
   return text;
 }
 
-std::string describe_watchers(const Json& audiences) {
+std::string describe_watchers(const Json& values) {
   std::string text;
-  for (const Json& watchers : audiences) {
+  for (const Json& watchers : values["watchers"]) {
     text += fill(
         "watchers    {name}: told of {changes_told} changes; lag p50 {lag_p50_ms} ms, p99 "
         "{lag_p99_ms} ms, max {lag_max_ms} ms\n",
         watchers);
+  }
+  if (values["changes_untold"] > 0) {
+    text += fill("watchers    still behind by {changes_untold} changes at the end\n", values);
   }
   return text;
 }
@@ -154,10 +157,7 @@ std::string Report::summary() const {
       "waiters     p99 {handover_p99_us} us after {handovers} releases, "
       "{expiry_lag_p99_ms} ms after {expiries_awaited} expiries\n",
       values);
-  text += describe_watchers(values["watchers"]);
-  if (values["changes_untold"] > 0) {
-    text += fill("watchers    still behind by {changes_untold} changes at the end\n", values);
-  }
+  text += describe_watchers(values);
   text += describe_slow_intervals(values["slow_intervals"]);
   text += describe_faults(values["faults"]);
   if (servers) {

@@ -47,11 +47,9 @@ class GapRepair {
     Bytes remove(Buffer::iterator stamp);
 
     SessionNumber session;
-    Slot horizon;  // What is missing up to here is a gap.
-    // Stamps up to here may still be on their way through a relay, which has been silent since
-    // then.
-    Slot announced;
-    Instant awaited_since;
+    Slot horizon;    // What is missing up to here is a gap.
+    Slot announced;  // Stamps up to here may still be on their way through a relay,
+    std::optional<Instant> relay_due_at;  // unless it has brought none by then.
     Buffer buffer;
     std::size_t bytes = 0;
     Asks asks;

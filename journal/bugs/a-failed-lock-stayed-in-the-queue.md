@@ -26,12 +26,32 @@ And a wait that an outage ended failed as `no leader`, which says that nothing h
 
 **Cause.** The key does not say whether the calls that put it earlier still wait. Only their own fronts know.
 
-**Fix.** A live waiter whose key another call has withdrawn joins again. It tells a withdrawal from the mirror's history: the key went after another call's put, and while it was not first in the queue. A holder's key is always first, so an `Unlock` revives no call. To join again is what a new call does, so the rules for grants and withdrawals are unchanged. If the lease has gone, the put fails, and the call ends as `session is expired`.
+**The first fix was undone.** In e6a10630 a waiter joined again if its key went after another call's put, and while it was not first in the queue. An independent test found two bugs in that (review-e3).
 
-We rejected "withdraw only a key that this call created". The key of two cancelled calls would stay, and block everybody, which is the first bug again.
+- A client's `Unlock` of a shared waiting key looks just the same. One call put the key back and got the lock, against X93. We had seen that, called it a cost, and reworded the manual.
+- The second put could land on a newer key. It took a sitting leader's confirmed `Proclaim` back, for good.
 
-**Test.** `TestAWaiterWhoseKeyAnotherCallWithdrawsJoinsAgain`.
+**Fix.** A call's put takes effect once, and a waiter whose key is deleted fails, as in etcd. What changed is the call whose guard fails, since another call has put the key meanwhile. That is how a held-up first try meets its retry.
+It used to put again at once. Now it waits without a put, behind the same predecessor, until the key is first or gone, or `--timeout` has passed. If its cancellation comes in that time, it has nothing to withdraw.
+Its put keeps any value that was written during that wait, so the wait gives it no new way to undo a `Proclaim`.
 
-**Cost.** A client's own deletion of a waiting key that two calls share looks like a withdrawal, so the earlier call joins again, where it used to fail.
+| `review-d2.py` | before e6a10630 | now |
+|---|---|---|
+| `blackhole` | failed, 2 of 2 | passes, 1 run |
+| `paused` | failed, 1 of 2 | passes, 2 of 2 |
+| `plain`, cancelled after 0.5 ms: retries that fail, of 300 | 21, 47, 57 (0.5.0: 1, 10, 6) | 0, 1 |
+| `plain`, after 5 ms | 3 | 0 |
 
-**Still open.** The waiter joins at the back, since a place is a key's creation revision (`TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater`). To keep it, the cluster would have to count the calls that wait with a key. And a waiter still fails if its front has lost the history of the deletion to a compaction.
+| option | why not |
+|---|---|
+| Withdraw only a key that this call created. | The key of two cancelled calls would stay, and block everybody, which is the first bug again. |
+| Adopt a key with no put at all. | Its creator could withdraw it while the adopter has the lock: two holders. |
+| Wait without a put for as long as the key waits. | Such a call must join when the key goes, so an `Unlock` minutes later would revive it. The timeout keeps that within the time that any call may take to arrive. |
+| Mark a withdrawal, by a value or by another key. | Users see both, and a marked key can become the leader. |
+
+**Tests.** `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted`, `TestAnOldCampaignUndoesNoProclaim`, `TestAnOvertakenCallLeavesTheKeyToTheOther`.
+
+**Cost.** Of two calls with one lease that arrive together, one joins up to `--timeout` late. It loses no place and no grant by that. An `Unlock` in that time counts as having come before it.
+
+**Still open.** A first try that its front reads only after it has seen the retry's key is not overtaken. It puts, its cancellation withdraws the key, and the retry fails as `session is expired`, as it does in etcd (`TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater`). So it does if the cancellation takes longer than `--timeout`.
+A withdrawal and a client's deletion leave the same history, so the cluster would have to count the calls that wait with a key.

@@ -2,8 +2,7 @@
 // Each contender has the key NAME/LEASE, and the one whose key is oldest holds the lock or leads.
 #include <fmt/core.h>
 
-#include <algorithm>
-#include <ranges>
+#include <optional>
 
 #include "etcd/services.h"
 
@@ -66,7 +65,7 @@ class Alert final : public Watcher {
 
 // A Lock or a Campaign. Calls with one lease share a key, and each puts it. A failed call's
 // withdrawal may come at any time, so it is guarded to fail if another call can have the lock.
-// It cannot know whether another call still waits with the key, so such a call joins again.
+// A put takes effect once: a call never takes back what has been done to the key since.
 class Contender final : public Session, public std::enable_shared_from_this<Contender> {
  public:
   enum class For : bool { kLock, kElection };
@@ -86,6 +85,11 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
   }
 
  private:
+  struct Overtaken {
+    Revision at;  // Our value counts as put then, so a later one stays.
+    Instant put_by;
+  };
+
   void join(std::int64_t lease) {
     request_.set_lease(lease);
     key_ = fmt::format("{}/{:x}", request_.name(), lease);
@@ -99,26 +103,44 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     pb::TxnRequest txn;
     add_compare(txn, key_, pb::Compare::MOD)
         .set_mod_revision(own() != nullptr ? number(own()->revision) : 0);
-    add_put(txn, key_, purpose_ == For::kElection ? request_.value() : "", request_.lease());
+    const bool is_outdated = overtaken_ && own() != nullptr && own()->revision > overtaken_->at;
+    const Bytes value = purpose_ == For::kElection ? request_.value() : "";
+    add_put(txn, key_, is_outdated ? Bytes(own()->value.view()) : value, request_.lease());
     core_.transact(std::move(txn), std::bind_front(&Contender::on_joined, shared_from_this()),
                    Cluster::Wait::kUntilDecided);
   }
 
   void on_joined(const Status* failure, const pb::TxnResponse& response) {
     const bool was_overtaken = failure == nullptr && !response.succeeded();
-    if (was_overtaken && !call_->is_over()) return put_key();
+    if (was_overtaken && !call_->is_over()) return give_way();
     join_timer_.set(kNever);
     if (was_overtaken) return;
     joined_ = revision_of(response.header().revision());
-    if (failure != nullptr) {
-      const bool has_expired = created_ != Revision{} && failure == &error::kLeaseNotFound;
-      call_->finish(has_expired ? error::kSessionExpired : *failure);
-    }
+    if (failure != nullptr) call_->finish(*failure);
     if (call_->is_over()) return joined_ != Revision{} ? withdraw() : void();
     created_ = core_.mirror().find(key_, joined_)->created;
     if (predecessor(joined_) == nullptr && has_its_key()) return win();
     call_->keep(shared_from_this());
     look(/*is_fresh=*/false);
+  }
+
+  // The call that overtook this one may be its retry, and our cancellation may be on its way. A put
+  // would then make the retry's key ours to withdraw. So it is put off for a timeout, while that
+  // key keeps the place and has to wait anyway.
+  void give_way() {
+    if (call_->is_over()) return;
+    const Duration timeout = core_.cluster.timeout();
+    if (!overtaken_) {
+      overtaken_ = {core_.mirror().revision(), Cluster::now() + timeout};
+      join_timer_.set(overtaken_->put_by + 2 * timeout);
+    }
+    stop_watching();
+    if (own() != nullptr) created_ = own()->created;
+    const Version* ahead = own() != nullptr ? predecessor(core_.mirror().revision()) : nullptr;
+    if (ahead == nullptr || Cluster::now() >= overtaken_->put_by) return put_key();
+    watch(*ahead, [self = shared_from_this()] { self->give_way(); });
+    put_timer_.set(overtaken_->put_by);
+    call_->keep(shared_from_this());
   }
 
   [[nodiscard]] const Version* own() const {
@@ -135,42 +157,28 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     return last;
   }
 
-  // Whether the key went as try_to_withdraw() takes one: after another call's put, and while it was
-  // not first in the wait queue. A holder's Unlock never looks so.
-  [[nodiscard]] bool was_withdrawn_by_another() const {
-    const Mirror& mirror = core_.mirror();
-    const auto ours_at = [&](std::uint64_t at) {
-      const Version* key = mirror.find(key_, Revision{at});
-      return key != nullptr && key->created == created_ ? key : nullptr;
-    };
-    const std::uint64_t from = std::max(joined_, mirror.kept_from()).value;
-    if (from >= mirror.revision().value || ours_at(from) == nullptr) return false;
-    const auto since = std::views::iota(from, mirror.revision().next().value);
-    const std::uint64_t gone = *std::ranges::partition_point(since, ours_at);
-    return ours_at(gone - 1)->revision != joined_ && predecessor(Revision{gone}) != nullptr;
-  }
-
   // The change that ends a wait may be old news, and the key may have gone since. So a grant
   // follows a barrier that began after the wait.
   void look(bool is_fresh) {
     if (call_->is_over()) return;
     stop_watching();
-    if (!has_its_key()) {
-      if (was_withdrawn_by_another()) return join(request_.lease());
-      return call_->finish(error::kSessionExpired);
-    }
+    if (!has_its_key()) return call_->finish(error::kSessionExpired);
     if (const Version* ahead = predecessor(core_.mirror().revision())) {
-      for (const ByteView key : {ahead->key->text(), ByteView(key_)}) {
-        core_.watchers.add(alerts_.emplace_back(
-            std::make_shared<Alert>(core_.mirror(), KeyRange{Bytes(key)},
-                                    [self = shared_from_this()] { self->look(false); })));
-      }
+      watch(*ahead, [self = shared_from_this()] { self->look(false); });
     } else {
       is_fresh ? win() : core_.once_current([self = shared_from_this()] { self->look(true); });
     }
   }
 
+  void watch(const Version& ahead, const std::function<void()>& on_change) {
+    for (const ByteView key : {ahead.key->text(), ByteView(key_)}) {
+      core_.watchers.add(alerts_.emplace_back(
+          std::make_shared<Alert>(core_.mirror(), KeyRange{Bytes(key)}, on_change)));
+    }
+  }
+
   void stop_watching() {
+    put_timer_.set(kNever);
     for (const Watchers::Pointer& alert : std::exchange(alerts_, {})) core_.watchers.remove(alert);
   }
 
@@ -222,6 +230,8 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
   Charge counted_{core_.contenders, 1};
   client::Timer join_timer_{core_.cluster.schedule(),
                             [this](Instant) { call_->finish(error::kTimedOut); }};
+  client::Timer put_timer_{core_.cluster.schedule(), [this](Instant) { give_way(); }};
+  std::optional<Overtaken> overtaken_;
   Bytes key_;
   Revision joined_;
   Revision created_;

@@ -16,7 +16,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	lpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/protobuf/proto"
@@ -33,25 +33,15 @@ func knownIssue(t *testing.T, isFixed bool) {
 func TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater(t *testing.T) {
 	c, ctx := startCluster(t), patient(t)
 	client := connect(t, c.Etcd)
-	must(client.Put(ctx, "job/holder", ""))
-	request := &lpb.LockRequest{Name: []byte("job"), Lease: int64(must(client.Grant(ctx, 600)).ID)}
-	await := func(least int64) (created int64) {
-		eventually(t, "a call joined", func() bool {
-			for _, kv := range must(client.Get(ctx, fmt.Sprintf("job/%x", request.Lease))).Kvs {
-				created = kv.CreateRevision
-				return kv.Version >= least
-			}
-			return false
-		})
-		return created
-	}
-	go lpb.NewLockClient(client.ActiveConnection()).Lock(ctx, request)
-	place := await(1)
+	s := shareKey(t, ctx, client)
+	retry := s.campaign(ctx, client)
+	s.awaitVersion(1)
 	brief, cancel := context.WithCancel(ctx)
-	go lpb.NewLockClient(client.ActiveConnection()).Lock(brief, request)
-	await(2)
+	s.campaign(brief, client)
+	s.awaitVersion(2)
 	cancel()
-	eventually(t, "the retry lost its place, as the known issue says", func() bool { return await(1) != place })
+	eventually(t, "the retry failed, as the known issue says", func() bool { return len(retry) > 0 })
+	expectError(t, concurrency.ErrSessionExpired)(nil, <-retry)
 	knownIssue(t, false)
 }
 

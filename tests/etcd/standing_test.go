@@ -17,7 +17,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	epb "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	lpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -142,43 +144,124 @@ func TestAnAbandonedLockLeavesItsRetryInTheQueue(t *testing.T) {
 	check(<-retry)
 }
 
-// The first try's put lands on its retry's key, and only then is it cancelled.
-func TestAWaiterWhoseKeyAnotherCallWithdrawsJoinsAgain(t *testing.T) {
+// Calls with one lease, behind a holder.
+type sharedKey struct {
+	t      *testing.T
+	ctx    context.Context
+	client *clientv3.Client
+	lease  clientv3.LeaseID
+	key    string
+}
+
+func shareKey(t *testing.T, ctx context.Context, client *clientv3.Client) sharedKey {
+	must(client.Put(ctx, "job/holder", ""))
+	lease := must(client.Grant(ctx, 600)).ID
+	return sharedKey{t, ctx, client, lease, fmt.Sprintf("job/%x", lease)}
+}
+
+func (s sharedKey) campaign(ctx context.Context, at *clientv3.Client) chan error {
+	ended := make(chan error, 1)
+	go func() {
+		request := &epb.CampaignRequest{Name: []byte("job"), Lease: int64(s.lease), Value: []byte("starting")}
+		_, err := epb.NewElectionClient(at.ActiveConnection()).Campaign(ctx, request)
+		ended <- err
+	}()
+	return ended
+}
+
+func (s sharedKey) version() int64 {
+	for _, kv := range must(s.client.Get(s.ctx, s.key)).Kvs {
+		return kv.Version
+	}
+	return 0
+}
+
+func (s sharedKey) awaitVersion(version int64) {
+	eventually(s.t, fmt.Sprint("the key had version ", version), func() bool { return s.version() == version })
+}
+
+func TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted(t *testing.T) {
 	c, ctx := startCluster(t), patient(t)
 	client := connect(t, c.Etcd)
-	service, name := lpb.NewLockClient(client.ActiveConnection()), []byte("job")
-	held := must(service.Lock(ctx, &lpb.LockRequest{Name: name, Lease: int64(must(client.Grant(ctx, 600)).ID)}))
-	share := func(second context.Context) (lease clientv3.LeaseID, first chan error) {
-		lease, first = must(client.Grant(ctx, 600)).ID, make(chan error, 1)
-		request := &lpb.LockRequest{Name: name, Lease: int64(lease)}
-		awaitVersion := func(version int64) {
-			eventually(t, "a call joined", func() bool {
-				kvs := must(client.Get(ctx, fmt.Sprintf("job/%x", lease))).Kvs
-				return len(kvs) == 1 && kvs[0].Version == version
-			})
-		}
-		go func() { _, err := service.Lock(ctx, request); first <- err }()
-		awaitVersion(1)
-		go service.Lock(second, request)
-		awaitVersion(2)
-		return lease, first
+	for _, remove := range []func(sharedKey){
+		func(s sharedKey) { must(client.Revoke(ctx, s.lease)) },
+		func(s sharedKey) {
+			must(lpb.NewLockClient(client.ActiveConnection()).Unlock(ctx, &lpb.UnlockRequest{Key: []byte(s.key)}))
+		},
+	} {
+		s := shareKey(t, ctx, client)
+		first := s.campaign(ctx, client)
+		s.awaitVersion(1)
+		second := s.campaign(ctx, client)
+		s.awaitVersion(2)
+		remove(s)
+		eventually(t, "both calls ended, or the key came back", func() bool { return len(first)+len(second) == 2 || s.version() > 0 })
+		expect(t, "the key's version", s.version(), 0)
+		expectError(t, concurrency.ErrSessionExpired)(nil, <-first)
+		expectError(t, concurrency.ErrSessionExpired)(nil, <-second)
 	}
+}
 
-	// A shared key that goes with its lease still ends the wait.
-	lease, ended := share(ctx)
-	must(client.Revoke(ctx, lease))
-	expectError(t, concurrency.ErrSessionExpired)(nil, <-ended)
+// A call's put is held up at its front until another call has put the key.
+func TestAnOvertakenCallLeavesTheKeyToTheOther(t *testing.T) {
+	needsFirewall(t)
+	c, ctx := startCluster(t), patient(t)
+	client := connect(t, c.Etcd)
+	for _, isCancelled := range []bool{true, false} {
+		f := c.startFront("--timeout", "120s")
+		delayed := connect(t, f.url)
+		s := shareKey(t, ctx, delayed)
+		s.client = client
+		heal := f.cutOff(t)
+		brief, cancel := context.WithCancel(ctx)
+		first := must(delayed.ActiveConnection().NewStream(brief, &grpc.StreamDesc{}, "/v3lockpb.Lock/Lock"))
+		check(first.SendMsg(&lpb.LockRequest{Name: []byte("job"), Lease: int64(s.lease)}))
+		must(delayed.Get(ctx, s.key, clientv3.WithSerializable())) // It follows on the same connection.
+		retry := s.campaign(ctx, client)
+		s.awaitVersion(1)
+		heal()
+		for range 20 { // Time for a put that should not come.
+			must(delayed.Put(ctx, "other", ""))
+		}
+		expect(t, "the key's version", s.version(), 1)
+		if isCancelled {
+			cancel()
+			f.end(syscall.SIGTERM) // It first sees any withdrawal through.
+		}
+		must(client.Delete(ctx, "job/holder"))
+		check(<-retry)
+		if !isCancelled {
+			check(first.RecvMsg(&lpb.LockResponse{}))
+		}
+		cancel()
+		must(client.Revoke(ctx, s.lease))
+	}
+}
 
+// The first try's front is paused while the key is withdrawn, and while a third try leads.
+func TestAnOldCampaignUndoesNoProclaim(t *testing.T) {
+	c, ctx := startCluster(t), patient(t)
+	f, client := c.startFront("--timeout", "60s"), connect(t, c.Etcd)
+	s := shareKey(t, ctx, client)
+	first := s.campaign(ctx, connect(t, f.url))
+	s.awaitVersion(1)
+	resume := f.pause(t)
 	brief, cancel := context.WithCancel(ctx)
-	lease, retry := share(brief)
+	s.campaign(brief, client)
+	s.awaitVersion(2)
 	cancel()
-	eventually(t, "the retry ended or joined again", func() bool {
-		kvs := must(client.Get(ctx, fmt.Sprintf("job/%x", lease))).Kvs
-		return len(retry) > 0 || len(kvs) == 1 && kvs[0].Version == 1
-	})
-	expect(t, "the calls that ended while the lock was held", len(retry), 0)
-	must(service.Unlock(ctx, &lpb.UnlockRequest{Key: held.Key}))
-	check(<-retry)
+	s.awaitVersion(0)
+	must(client.Delete(ctx, "job/holder"))
+	check(<-s.campaign(ctx, client))
+	s.proclaim("ready")
+	resume()
+	<-first
+	expect(t, "the leader's value", string(must(client.Get(ctx, s.key)).Kvs[0].Value), "ready")
+}
+
+func (s sharedKey) proclaim(value string) {
+	leader := &epb.LeaderKey{Name: []byte("job"), Key: []byte(s.key), Lease: int64(s.lease), Rev: must(s.client.Get(s.ctx, s.key)).Kvs[0].CreateRevision}
+	must(epb.NewElectionClient(s.client.ActiveConnection()).Proclaim(s.ctx, &epb.ProclaimRequest{Leader: leader, Value: []byte(value)}))
 }
 
 func TestAWaitThatHasJoinedTimesOutAtAFrontThatIsCutOff(t *testing.T) {

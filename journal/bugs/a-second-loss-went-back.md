@@ -30,13 +30,15 @@ The list and the file now also have each change of a space and of a rival time, 
 
 A first snapshot of 0.5.0 names no log, so it cannot be compared with one. A snapshot that is not the source also passes on the anchors that it waits out, since the log that had them is gone (review-b5).
 
-**Costs.** One more manual step if a disk of another history has records. New replicas do not obey the `accept-loss` of 0.5.0, and a replica of 0.5.0 that has data must first be restarted on this release.
+**Costs.** One more manual step if a disk of another history has records. New replicas do not obey the `accept-loss` of 0.5.0, and every replica of 0.5.0 must first be restarted on this release.
 A source that had led may keep a rival time from its tail, so that write is [never reported as not executed](a-cordon-that-was-not-executed.md).
 
 **Tests.** `second_losses.py best-disk`, `overtaken`, `other-history` and `listed`; `DiskRank.*`; `log_tails.py earlier-release`; `second_losses.py anchor`.
 
 **Wrong guesses.** We let a first snapshot of 0.5.0 supersede any disk whose generation differed from its own record, since a run draws new ones for the disks that it weighs. But a stale source also has an old generation for a disk that was admitted later, and an independent test lost 500 records that way (review-b4).
 We also left the mixed releases working. The ranking is in the command and the count of anchors in the source, so an old one of either brought its bug back (review-b1, review-b2).
-The refusal of old replicas then spared those whose log ended at slot 0, as empty. A log that is damaged from its start ends there too (review-d5, `log_tails.py earlier-and-damaged`). One that reports what it lacks is now refused. An old disk that is too damaged to say so still passes for empty.
+The refusal of old replicas then spared those whose log ended at slot 0, as empty. A log that is damaged from its start ends there too (review-d5, `log_tails.py earlier-and-damaged`).
+We then spared only those that also reported no `lacks`. A replica reports that only while it fetches: never if its journal's end is damaged too, and not in its first 200 ms. A second client got a lock 9 to 13 s into its 120 s (review-e1, `earlier-and-damaged-twice`).
+The status of 0.5.0 shows an empty disk as lost, like a damaged one. So no exemption is left: the command refuses beside any old replica that answers, and the operator restarts the empty ones too. `earlier-release` now does that, and gives the first snapshot to old replicas after the loss.
 
 The independent test's `cut` case passed as soon as the others' orders were renewed, because they then finished the first run by themselves. It never reached the ranking. `best-disk` kills every server between the runs.

@@ -245,6 +245,8 @@ def second_attempt() -> None:
 
 def earlier_release() -> None:
     """Neither a replica nor a command of an earlier release keeps all that the disks have. But such a replica can read the first snapshot."""
+    def all_vote() -> bool:
+        return desk.cli("status", "--json").stdout.count('"voting":true') == len(site.replicas)
     old = program_of(os.environ["RELEASE"])
     site = Site(max_ttl="1s", program=old)
     desk, survivor = site.desk, site.replicas[2]
@@ -252,24 +254,35 @@ def earlier_release() -> None:
     survivor.program = old
     name = cordon_unheard(site, survivor)
     cut_power(site, [survivor])
-    advice = "replica 2 runs an earlier release"
-    refused = within(30, lambda: advice in desk.cli("accept-loss").stderr)
-    survivor.stop(signal.SIGTERM)
-    survivor.program = BINARY
-    survivor.start()
+    refused = True
+    for replica in site.replicas:  # An empty disk cannot be told from a damaged one.
+        advice = f"replica {replica.index} runs an earlier release"
+        refused = within(30, lambda advice=advice: advice in desk.cli("accept-loss").stderr) and refused
+        replica.stop(signal.SIGTERM)
+        replica.program = BINARY
+        replica.start()
     old_desk = Machine(program=old).copy_from(desk)
     run = confirm(old_desk)
     ignored = run.returncode == 1 and survivor.says("accept-loss refused", 1)
     if not ignored:
         verdict(False, f"the old command exited {run.returncode} {last_line(run.stderr)}")
     accept_loss(desk)
+    for replica in site.replicas[:2]:  # They must fetch the first snapshot with that release.
+        replica.stop(signal.SIGTERM)
+        replica.lose_disk()
+        replica.program = old
+        replica.start()
+        need(within(30, all_vote), f"replica {replica.index} did not catch up")
     survivor.stop(signal.SIGTERM)  # Only replicas of that release are left to answer.
     shown = desk.must("get", name, "--json")
-    verdict(refused and '"cordon' in shown, f"refused beside the old replica: {refused}; {shown}")
+    verdict(refused and '"cordon' in shown, f"refused beside each old replica: {refused}; {shown}")
 
 
-def earlier_and_damaged() -> None:
-    """A log of 0.5.0 that is damaged from its start ends at slot 0, as an empty one does. But it has writes beyond the damage."""
+def earlier_and_damaged(at_both_ends: bool = False) -> None:
+    """A log of 0.5.0 that is damaged from its start ends at slot 0, as an empty one does. But it has writes beyond the damage.
+
+    If its end is damaged too, the replica does not even say that it lacks anything.
+    """
     site = Site(max_ttl="1s", program=program_of("0.5.0"))
     damaged, behind, lost = site.replicas
     site.restart([behind])
@@ -283,6 +296,9 @@ def earlier_and_damaged() -> None:
             size = file.read_bytes().index(name.encode()) + 40 - 192
             opened.seek(192)
             opened.write(os.urandom(size))
+            if at_both_ends:
+                opened.seek(len(file.read_bytes().rstrip(b"\0")) - 30)
+                opened.write(os.urandom(30))
     lost.lose_disk()
     for machine in site.servers():
         machine.start()
@@ -294,4 +310,4 @@ def earlier_and_damaged() -> None:
  "refused-uncordon": lambda: deposed_leader(True), "unknown-cordon": lambda: deposed_leader(False),
  "resolved-cordon": lambda: deposed_leader(False, is_saved=True), "failed-condition": failed_condition,
  "lowered-limit": lowered_limit, "long-and-on-disk": long_and_on_disk, "earlier-release": earlier_release,
- "earlier-and-damaged": earlier_and_damaged}[sys.argv[1]]()
+ "earlier-and-damaged": earlier_and_damaged, "earlier-and-damaged-twice": lambda: earlier_and_damaged(at_both_ends=True)}[sys.argv[1]]()

@@ -57,7 +57,7 @@ And it took `BrokenProcessPool` for the job's end, though a worker can outlive t
 Each of those two fixes caused a bug, which the next independent test found.
 
 - A job of a broken pool also kept the fence up, which killed a healthy program after its block had ended (review-d1). A fence cannot reach a worker, so such a job now keeps only the name. The fence is lowered once the block's other jobs have ended. `test_a_broken_pool_does_not_keep_a_fence_up`.
-- The list of modules left out `multiprocessing.synchronize`. A job got its lock and its exception together, and the lock stayed taken for ever (review-d3). That module is now listed, and so is `importlib._bootstrap`, by reading alone. The cost is that review-d4, below, applies to their locks too. `test_a_cancelled_thread_leaves_no_lock_of_multiprocessing_taken`.
+- The list of modules left out `multiprocessing.synchronize`. A job got its lock and its exception together, and the lock stayed taken for ever (review-d3). That module is now listed, and so is `importlib._bootstrap`, by reading alone. `test_a_cancelled_thread_leaves_no_lock_of_multiprocessing_taken`.
 
 **Cost.** A program that submits jobs in blocks has one more thread. A job in a worker process costs a thread and a timer.
 An empty job in a block took 160 to 200 µs in a thread, against 90 to 140 in 0.5.0, and 650 µs in a process, against 220 to 370. Those are medians of 1,500, in three alternate runs, on 32 cores with a load of 130. While the job's end waited for the guard's thread, it took 3.9 ms.
@@ -65,11 +65,40 @@ A worker that is paused for most of a TTL is killed though the lease is good, an
 
 **Tests.** `test_begun_jobs.py`.
 
+### A cancellation at a lock
+
+**Found by:** independent tests (review-d4, review-e2, review-e4).
+
+- A job whose time came while it waited at a `Condition` ran 26,077 and 43,331 short steps once it had the lock (d4).
+- A job that took turns at a `multiprocessing.Lock` was never cancelled, and made about 790 steps in 8 s beside the next holder (e2).
+- A worker process left such a lock taken in 5 of 9 runs (e4).
+
+**Cause.** The interrupter put the exception off by looking again later. It can look only when the job yields the interpreter's lock, and a job that contends yields it only at the lock. The signal's handler put nothing off.
+
+**Fix.** One rule, in `_locking.py`: a cancellation that finds the job in the code of a lock is raised by the job's own thread, at its first step outside. A profile function does that, before the next call, or as the release returns.
+A signal's handler sets that function itself. For a thread, we had thought it impossible, since Python 3.11 cannot set another thread's. But the interrupter can put an object among the locals of the waiting frame. The job's thread frees it as it leaves that frame, and its `__del__` sets the function.
+The interrupter still looks every millisecond, for a loop that makes no call, and for a frame that something else keeps alive. Whichever thread comes first raises, once.
+Our own stress test then left 2 locks taken in 350 cancellations, with a switch interval of 50 µs: the job had moved on between the interrupter's look and its exception. The native call now raises only if the thread is still in the frame that was seen.
+A worker that has yet to get a `multiprocessing` lock is cancelled at once, or a long wait would end in its kill.
+
+| option, by reasoning alone | why not |
+|---|---|
+| Bound the deferral. | The job works until the bound, and then the lock is left taken. |
+| Make the exception pending as the frame returns. | If the body makes no call, it arrives at the start of `__exit__`, before the release. |
+| A trace function, which sees lines. | The line that leaves a `with` is reported before `__exit__`, and outside its protection. |
+| Profile every job from its start. | It slows all jobs, for a rare event. |
+
+**Cost.** Nothing until a job is cancelled at a lock. That ends a profiler of its thread. Statements that call nothing still run until the release or the interrupter's next look. A worker that waits for one of its own threads' locks until `safe_until` is killed, where the signal used to end the wait.
+
+**Tests.** `test_a_thread_that_waited_at_a_condition_takes_no_further_step`, `test_a_thread_that_is_seen_only_at_a_lock_is_cancelled`, `test_a_cancelled_worker_neither_keeps_a_lock_nor_waits_for_it`.
+
+### Still open: an exception that is already pending
+
+An exception that is set outside a lock's code arrives where the interpreter next looks for one. If that is the start of a Python `__exit__`, the lock stays taken. The job is cancelled all the same.
+The stress test cancels a tight loop over each of 14 uses of locks. Python 3.11 left no lock taken in 2,800 cancellations. Python 3.13 left 27, as it did some before this fix, presumably since it does not look for an exception straight after it regains the interpreter's lock.
+Waiting for a safer place would spare a loop that makes no call for ever. `test_a_cancellation_just_before_a_release_leaves_no_lock_taken` is expected to fail.
+
 ### Still open: a thread that no exception reaches
 
 A thread's job that swallows the exception, or stays in one call into C, goes on. Only the death of the program stops it, and a fence does that. The processes that a job has started go on too.
 `test_a_thread_that_swallows_its_cancellation_is_stopped` is expected to fail.
-
-A job whose time comes while it waits in one of the listed functions has no exception pending. Once it has the lock, it runs until the interrupter next gets the interpreter's lock: 26,077 and 43,331 short steps in two runs (review-d4).
-The thread would have to raise by itself as that function returns. A trace function could do that, but Python 3.11 has no public call that sets one for another thread, and tracing every job from its start would slow it and displace debuggers. That was not tried.
-`test_a_thread_that_waited_at_a_condition_takes_no_further_step` is expected to fail.

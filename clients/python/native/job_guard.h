@@ -127,12 +127,18 @@ inline PyObject* call_guarded(PyObject*, PyObject* arguments) {
 }
 
 // Has a thread of this interpreter raise an exception of that class, at its next bytecode.
+// Only if the thread is still in that frame. Python code could let it run between look and raise.
 inline PyObject* raise_in_thread(PyObject*, PyObject* arguments) {
   unsigned long thread = 0;
   PyObject* exception = nullptr;
-  if (!parse(arguments, "kO", &thread, &exception)) return nullptr;
-  PyThreadState_SetAsyncExc(thread, exception);
-  Py_RETURN_NONE;
+  PyObject* frame = nullptr;
+  if (!parse(arguments, "kOO", &thread, &exception, &frame)) return nullptr;
+  PyObject* frames = PyObject_CallNoArgs(PySys_GetObject("_current_frames"));
+  if (frames == nullptr) return nullptr;
+  const bool is_there = PyDict_GetItem(frames, PyTuple_GetItem(arguments, 0)) == frame;
+  if (is_there) PyThreadState_SetAsyncExc(thread, exception);
+  Py_DecRef(frames);
+  return PyBool_FromLong(static_cast<long>(is_there));
 }
 
 }  // namespace tidelock::python

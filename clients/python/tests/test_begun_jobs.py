@@ -7,6 +7,7 @@ import logging
 import math
 import multiprocessing
 import os
+import queue
 import select
 import signal
 import subprocess
@@ -339,13 +340,90 @@ def test_a_cancelled_thread_leaves_no_lock_of_multiprocessing_taken() -> None:
     assert lock.acquire(block=False)
 
 
-@pytest.mark.xfail(reason="a known issue: the cancellation follows the lock by some milliseconds")
-def test_a_thread_that_waited_at_a_condition_takes_no_further_step() -> None:
-    steps: list[None] = []
+@contextlib.contextmanager
+def no_forced_switches() -> Iterator[None]:
+    """A job keeps the interpreter's lock until it waits, however busy the machine is."""
     interval = sys.getswitchinterval()
-    sys.setswitchinterval(60)  # The job keeps the interpreter's lock, however busy the machine is.
+    sys.setswitchinterval(60)
     try:
-        fall_due_at(threading.Condition(), lambda: steps.append(None))
+        yield
     finally:
         sys.setswitchinterval(interval)
+
+
+def test_a_thread_that_waited_at_a_condition_takes_no_further_step() -> None:
+    steps: list[None] = []
+    condition = threading.Condition(threading.Lock())
+    with no_forced_switches(), pytest.raises(Interruption):
+        fall_due_at(condition, lambda: steps.append(None)).result()
     assert not steps
+    assert condition.acquire(blocking=False)
+
+
+@pytest.mark.parametrize("makes_calls", [False, True])
+def test_a_thread_that_is_seen_only_at_a_lock_is_cancelled(makes_calls: bool) -> None:
+    lock, steps, due = multiprocessing.Lock(), 0, math.inf
+
+    def job() -> None:
+        nonlocal steps
+        while steps < 1000:
+            with lock:
+                steps += abs(1) if makes_calls else 1
+
+    with no_forced_switches(), ThreadPoolExecutor(1) as pool, ThreadPoolExecutor(1) as witness:
+        with lock:
+            thread = pool.submit(threading.get_ident).result()
+            ended = pool.submit(interrupter().call, lambda: due, job)
+            eventually(lambda: sys._current_frames()[thread].f_code.co_name == "__enter__")
+            due = -math.inf
+            assert witness.submit(interrupter().call, now, sleep_for_ever).exception(60)
+        assert isinstance(ended.exception(60), Interruption)
+    assert steps == (0 if makes_calls else 1)
+    assert lock.acquire(block=False)
+
+
+@pytest.mark.xfail(reason="a known issue: an exception that is pending cannot wait for a release")
+def test_a_cancellation_just_before_a_release_leaves_no_lock_taken() -> None:
+    lock, due = multiprocessing.Lock(), math.inf
+    gate: queue.SimpleQueue[None] = queue.SimpleQueue()
+
+    def job() -> None:
+        nonlocal due
+        with lock:
+            due = -math.inf
+            [] = iter(gate.get, None)  # The interpreter looks for no exception after this wait.
+
+    with no_forced_switches(), ThreadPoolExecutor(2) as pool:
+        ended = pool.submit(interrupter().call, lambda: due, job)
+        eventually(lambda: due < 0)
+        pool.submit(interrupter().call, now, sleep_for_ever).exception(60)
+        gate.put(None)
+        ended.exception(60)
+    assert lock.acquire(block=False)
+
+
+WORKER = """
+import multiprocessing, signal, sys
+from tidelock._interruption import Interruption
+from tidelock._process_call import _CANCEL, _run_in_worker_process
+
+def count():
+    signal.signal(signal.SIGALRM, signal.getsignal(_CANCEL))
+    signal.setitimer(signal.ITIMER_REAL, 0.001)
+    while True:
+        with lock:
+            pass
+
+value = int(sys.argv[1] == "free")
+lock = multiprocessing.Semaphore(value)
+for _ in range(200):
+    try:
+        _run_in_worker_process([], count)
+    except Interruption:
+        assert lock.get_value() == value
+"""
+
+
+@pytest.mark.parametrize("lock", ["free", "taken"])
+def test_a_cancelled_worker_neither_keeps_a_lock_nor_waits_for_it(lock: str) -> None:
+    subprocess.run([sys.executable, "-c", WORKER, lock], check=True, timeout=120)

@@ -11,30 +11,15 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+from ._locking import cancel_after, outermost_locking
 from ._native import now, raise_in_thread
 
 _LONGEST_NAP = 0.05
 _NAP_FOR_A_LOCK = 0.001
-# An exception in one of these could leave a lock taken for ever. A user's function of such a name
-# is no exception, since it may be the job's work.
-_MODULES_OF_LOCKS = frozenset(
-    {"importlib._bootstrap", "logging", "multiprocessing.synchronize", "threading"}
-)
-_LOCKING = frozenset(
-    {"acquire", "release", "__enter__", "__exit__", "_acquireLock", "_releaseLock"}
-    | {"_acquire_restore", "_release_save"}
-)
 
 
 class Interruption(asyncio.CancelledError):
     """The job's lease is about to pass on."""
-
-
-def _is_at_a_lock(thread: int) -> bool:
-    frame = sys._current_frames().get(thread)
-    if not frame or frame.f_globals.get("__name__") not in _MODULES_OF_LOCKS:
-        return False
-    return frame.f_code.co_name in _LOCKING
 
 
 def _take_pending_exception() -> None:
@@ -74,12 +59,23 @@ class Interrupter(threading.Thread):
         """Returns when to look again."""
         if (left := due() - now()) > 0:
             return min(left, _LONGEST_NAP)
+
+        def claim() -> bool:
+            """Only one of the two threads gets it. The job's may be holding `_lock`."""
+            return self._due_of.get(thread) is due and self._due_of.pop(thread, None) is due
+
+        def cancel_itself() -> None:
+            if claim():
+                raise Interruption
+
         with self._lock:
-            if _is_at_a_lock(thread):
-                return _NAP_FOR_A_LOCK
-            if self._due_of.get(thread) is due:
-                del self._due_of[thread]
-                raise_in_thread(thread, Interruption)
+            frame = sys._current_frames().get(thread)
+            if locking := outermost_locking(frame):
+                cancel_after(locking, thread, cancel_itself)
+                return _NAP_FOR_A_LOCK  # It may go on to a loop that makes no call.
+            if claim() and not raise_in_thread(thread, Interruption, frame):
+                self._due_of[thread] = due
+                return 0
         return _LONGEST_NAP
 
 

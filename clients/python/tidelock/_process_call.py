@@ -9,9 +9,11 @@ import signal
 import threading
 from collections.abc import Callable
 from concurrent.futures import Executor, Future
+from types import FrameType
 from typing import Any, NamedTuple
 
 from ._interruption import Interruption, interrupter
+from ._locking import cancel_after_locking, is_locking, waits_for_a_process
 from ._native import call_guarded, now
 from ._shared_time import Address
 
@@ -62,11 +64,17 @@ def _run_in_worker_process(terms: list[Term], func: Callable[..., Any], *args: A
     """A signal, unlike an exception from another thread, also ends a sleep or a read."""
     is_running = is_cancelled = False
 
-    def cancel(*_: object) -> None:
-        nonlocal is_cancelled
-        is_cancelled = True
+    def cancel() -> None:
         if is_running:
             raise Interruption
+
+    def on_signal(_: int, frame: FrameType | None) -> None:
+        nonlocal is_cancelled
+        is_cancelled = True
+        if is_running and frame and is_locking(frame) and not waits_for_a_process(frame):
+            cancel_after_locking(cancel)
+        else:
+            cancel()
 
     def run() -> Any:
         nonlocal is_running
@@ -78,7 +86,7 @@ def _run_in_worker_process(terms: list[Term], func: Callable[..., Any], *args: A
         finally:
             is_running = False
 
-    signal.signal(_CANCEL, cancel)
+    signal.signal(_CANCEL, on_signal)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [_CANCEL])
     return call_guarded(run, [term.for_the_guard() for term in terms], _CANCEL)
 

@@ -11,7 +11,13 @@ from types import FrameType
 from typing import Any
 
 _RELEASING = frozenset({"release", "__exit__", "_releaseLock"})
-_LOCKING = _RELEASING | {"acquire", "__enter__", "_acquireLock", "_acquire_restore", "_release_save"}
+_LOCKING = _RELEASING | {
+    "acquire",
+    "__enter__",
+    "_acquireLock",
+    "_acquire_restore",
+    "_release_save",
+}
 # By module, since a user's function of such a name may be the job's work.
 _SPARED = {
     "importlib._bootstrap": _LOCKING | {"cb"},
@@ -61,7 +67,7 @@ def cancel_after_locking(cancel: Callable[[], None]) -> None:
     sys.setprofile(on_event)
 
 
-class _Tripwire:
+class _OnLeaving:
     def __init__(self, thread: int, cancel: Callable[[], None]) -> None:
         self._thread, self._cancel = thread, cancel
 
@@ -71,8 +77,8 @@ class _Tripwire:
 
 
 def cancel_after(frame: FrameType, thread: int, cancel: Callable[[], None]) -> None:
-    """Has another thread call `cancel_after_locking` as it leaves `frame`, unless the frame is kept.
+    """Has another thread call `cancel_after_locking` as it leaves `frame`, and frees it.
 
     Python has no call that sets another thread's profiler. But a thread frees its own locals.
     """
-    frame.f_locals.setdefault("<tidelock>", _Tripwire(thread, cancel))
+    frame.f_locals.setdefault("<tidelock>", _OnLeaving(thread, cancel))

@@ -444,5 +444,7 @@ Unless its row says otherwise, each was read by someone who did not write it.
 | `beside_old_release.py finalized` and `old-proxy` | Stricter: `finalized` demands a finding where it demanded that `wait-healthy` pass beside an old sequencer. `old-proxy` ports operators-7 to 0.5.0 with its 40 puts, but without its etcd lease. |
 | three tests of backups in an outage pass `--allow-stale` | As strict: the same assertions, and `cut-off-backup` demands the refusal without that flag. |
 | `log_tails.py unknown-cordon` replaces `refused-cordon` | Stricter: the old case demanded the breach. |
-| the zoned cluster of the operators' tests gives its proxies zones | The assertions are unchanged. A proxy with no zone now counts as lost with any zone, as other servers do. No second reader has checked this. |
-| `Attacks.AnAcceptedLossIsObeyedOnly…` sends this release's order | The assertions are unchanged. Replicas no longer obey 0.5.0's. No second reader has checked this. |
+| the zoned cluster of the operators' tests gives its proxies zones | The assertions are unchanged. A proxy with no zone now counts as lost with any zone, as other servers do. A second reader found it as strict. |
+| `Attacks.AnAcceptedLossIsObeyedOnly…` sends this release's order | The assertions are unchanged. Replicas no longer obey 0.5.0's. A second reader found it as strict. |
+| `TestAWaiterWhoseKeyAnotherCallWithdrawsJoinsAgain` is gone | It asserted the rejoin that review-e3 showed to be wrong. `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted` keeps its revoked lease, and the expected failure `TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater` its other case. |
+| `log_tails.py earlier-release` rolls its empty replicas | It demands a refusal for each old replica. After the loss two go back to the old release on empty disks, so they still fetch the new history's snapshot. |

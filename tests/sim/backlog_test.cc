@@ -45,8 +45,8 @@ bool catches_up_over_narrow_links(std::uint64_t bytes_per_second) {
 }
 
 TEST(Backlog, CatchingUpSlowsDownToWhatTheLinksCarry) {
-  ASSERT_TRUE(catches_up_over_narrow_links(100 << 10));
-  KNOWN_ISSUE(catches_up_over_narrow_links(nopaxos::Settings{}.catch_up_bytes_per_second));
+  EXPECT_TRUE(catches_up_over_narrow_links(100 << 10));
+  EXPECT_TRUE(catches_up_over_narrow_links(nopaxos::Settings{}.catch_up_bytes_per_second));
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // Ways in which a replica once caught up too slowly, or never. See journal/bugs-found.md.
-#include "nopaxos/asks.h"
+#include "nopaxos/runs.h"
 #include "sim/story.h"
 
 namespace tidelock::sim {

@@ -36,6 +36,19 @@ void Network::add_queue(std::unique_ptr<NetworkQueue>& queue, double datagrams_p
       });
 }
 
+void Network::set_link(Address machine, std::optional<Link::Shape> shape) {
+  for (std::optional<Link>& link : machine_at(machine).links) {
+    link = shape ? std::optional(Link(*shape)) : std::nullopt;
+  }
+}
+
+void Network::lift_all_traps() {
+  set_.clear();
+  for (auto& of_one_kind : machines_) {
+    for (Machine& machine : of_one_kind) machine.links = {};
+  }
+}
+
 void Network::set_paused(Address machine, bool paused) {
   if (const auto& queue = machine_at(machine).queue) queue->set_paused(paused);
   if (const auto& queue = machine_at(machine).clients_queue) queue->set_paused(paused);
@@ -63,6 +76,17 @@ void Network::send(Packet packet, Duration after) {
 }
 
 void Network::pass(NetworkQueue::Direction direction, Packet packet) {
+  std::optional<Link>& link =
+      machine_at(direction == NetworkQueue::kSent ? packet.from : packet.to).links[direction];
+  if (!link) return pass_budget(direction, std::move(packet));
+  const std::optional<Duration> delay = link->carry(packet.bytes->size(), world_.now());
+  if (!delay) return world_.trace("dropped by a full queue", packet);
+  world_.timeline.after(*delay, [this, direction, packet = std::move(packet), epoch = epoch_] {
+    if (epoch == epoch_) pass_budget(direction, packet);
+  });
+}
+
+void Network::pass_budget(NetworkQueue::Direction direction, Packet packet) {
   Machine& machine = machine_at(direction == NetworkQueue::kSent ? packet.from : packet.to);
   (packet.between_servers() ? machine.load.with_servers : machine.load.with_clients) +=
       NetworkQueue::cost_of(packet);

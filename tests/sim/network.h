@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "sim/link.h"
 #include "sim/network_queue.h"
 #include "sim/packet.h"
 #include "sim/plan.h"
@@ -59,6 +60,8 @@ class Network {
   void set_budget(Address machine, double datagrams_per_second);
   // Gives the machine a second interface, with a budget of its own, for the clients' datagrams.
   void set_budget_for_clients(Address machine, double datagrams_per_second);
+  // A link carries any number of bytes at once until it has a shape, which holds both ways.
+  void set_link(Address machine, std::optional<Link::Shape> shape);
   void set_paused(Address machine, bool paused);
   [[nodiscard]] Load load(Address machine) { return machine_at(machine).load; }
   void reset_loads();
@@ -69,7 +72,7 @@ class Network {
   // The trap lives as long as the network.
   Trap& trap(Filter filter) { return delay(std::move(filter), 0s); }
   Trap& delay(Filter filter, Duration delay);
-  void lift_all_traps() { set_.clear(); }
+  void lift_all_traps();  // And every link's shape.
   // Loses every packet that is on its way and running late.
   void drop_stragglers() { ++epoch_; }
 
@@ -84,10 +87,12 @@ class Network {
     std::unique_ptr<NetworkQueue> queue;
     std::unique_ptr<NetworkQueue> clients_queue;
     Load load;
+    std::array<std::optional<Link>, 2> links;  // By direction.
   };
 
   void add_queue(std::unique_ptr<NetworkQueue>& queue, double datagrams_per_second);
   void pass(NetworkQueue::Direction direction, Packet packet);
+  void pass_budget(NetworkQueue::Direction direction, Packet packet);
   void depart(Packet packet);
   void carry(Packet packet, Duration extra_delay);
   void arrive(const Packet& packet);

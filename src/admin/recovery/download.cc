@@ -1,23 +1,17 @@
 #include "admin/recovery/download.h"
 
-#include <algorithm>
-
 #include "admin/recovery/patience.h"
 #include "base/error.h"
 #include "net/clock.h"
-#include "nopaxos/asks.h"
-#include "nopaxos/snapshots/snapshot_donor.h"
+#include "nopaxos/snapshots/chunk_fetch.h"
 
 namespace tidelock::server {
 namespace {
-
-using nopaxos::kChunkBytes;
 
 constexpr Duration kAskEvery = 20ms;
 constexpr Duration kCheckEvery = 1s;
 constexpr Duration kLongestSilence = 10s;
 constexpr Duration kLongestStandstill = 5min;  // Release 0.5.0 reports no progress.
-constexpr std::size_t kChunksAtOnce = 128;
 constexpr std::size_t kTakenAtOnce = 1 << 20;
 
 }  // namespace
@@ -58,12 +52,8 @@ std::optional<nopaxos::Slot> Download::await_snapshot(const OnProgress& on_progr
 
 void Download::copy(std::uint64_t bytes_per_second, const OnProgress& on_progress,
                     absl::FunctionRef<void(ByteView)> take) {
-  std::size_t taken = 0;
-  Bytes window;  // What follows those bytes, with gaps.
-  std::vector<bool> have(offer_->size / kChunkBytes + 1);
   settings_.catch_up_bytes_per_second = bytes_per_second;
-  settings_.fetch_window = kChunksAtOnce;
-  nopaxos::Asks asks(settings_);
+  nopaxos::ChunkFetch chunks(*offer_, nopaxos::Fetcher(settings_));
   nopaxos::Agenda agenda;
 
   // A chunk's index is also the number of the orders for it.
@@ -71,29 +61,21 @@ void Download::copy(std::uint64_t bytes_per_second, const OnProgress& on_progres
     port_.send(donor_, {{index}, ReadBackup{offer_->id, index}});
   };
   const auto store = [&](OrderNumber index, const BackupReport& report) {
-    if (!report.chunk || !asks.arrived(index.value, report.chunk->size(), net::now())) return;
-    const std::size_t offset = index.value * kChunkBytes;
-    if (report.chunk->size() != std::min(kChunkBytes, offer_->size - offset)) return;
-    if (have[index.value]) return;
-    window.resize(std::max(window.size(), offset - taken + report.chunk->size()));
-    window.replace(offset - taken, report.chunk->size(), *report.chunk);
-    have[index.value] = true;
-    heard_at_ = net::now();
-  };
-  for (std::uint64_t next = 0; next < have.size();) {
-    on_progress("copying", next * kChunkBytes, offer_->size);
-    agenda.set_time(net::now());
-    const auto has = [&](std::uint64_t index) -> bool { return have[index]; };
-    for (const auto& request : asks.due(next, have.size() - 1, has, agenda)) {
-      nopaxos::for_each_item(request.items, ask);
+    if (report.chunk && chunks.receive(index.value, *report.chunk, net::now())) {
+      heard_at_ = net::now();
     }
+  };
+  std::size_t taken = 0;
+  for (Bytes piece; !chunks.is_done();) {
+    on_progress("copying", taken + piece.size(), offer_->size);
+    agenda.set_time(net::now());
+    for (const auto& request : chunks.due(agenda)) nopaxos::for_each_item(request.items, ask);
     listen(agenda.now() + agenda.end_turn(kAskEvery), store);
-    while (next < have.size() && have[next]) ++next;
-    const std::size_t whole = std::min(next * kChunkBytes, offer_->size) - taken;
-    if (whole < kTakenAtOnce && next < have.size()) continue;
-    take(ByteView(window).substr(0, whole));
-    window.erase(0, whole);
-    taken += whole;
+    while (chunks.has_next()) piece += chunks.take_next();
+    if (piece.size() < kTakenAtOnce && !chunks.is_done()) continue;
+    take(piece);
+    taken += piece.size();
+    piece.clear();
   }
 }
 

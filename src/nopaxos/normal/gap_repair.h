@@ -6,6 +6,7 @@
 
 #include "base/spare_buffers.h"
 #include "nopaxos/asks.h"
+#include "nopaxos/fetcher.h"
 #include "nopaxos/state/context.h"
 #include "nopaxos/state/log.h"
 
@@ -40,7 +41,7 @@ class GapRepair {
 
   // What has been heard of one session's stamps.
   struct Stamps {
-    explicit Stamps(const Settings& settings) : asks(settings) {}
+    explicit Stamps(const Settings& settings) : asks(settings), bulk(settings) {}
     void start_over(SessionNumber number);
     Bytes remove(Buffer::iterator stamp);
 
@@ -49,11 +50,16 @@ class GapRepair {
     Buffer buffer;
     std::size_t bytes = 0;
     Asks asks;
+    Fetcher bulk;  // In place of `asks`, for a follower that lacks old stamps or a long run.
+    std::optional<Node> bulk_donor;
   };
 
   // Null if that session's stamps are not kept.
   [[nodiscard]] const Stamps* find(SessionNumber session) const;
   [[nodiscard]] Stamps* find(SessionNumber session);
+  [[nodiscard]] bool lacks_a_bulk(const Stamps& stamps) const;
+  void note_bulk(Stamps& stamps, Node from, const Stamp& stamp);
+  void fetch_bulk(Stamps& stamps, ReplicaIndex leader);
   void ask_half_of_the_peers(unsigned turn, ReplicaIndex leader, const Message& request) const;
   [[nodiscard]] bool is_recent(const Stamps& stamps, Slot slot) const;
 
@@ -66,7 +72,7 @@ class GapRepair {
   SpareBuffers<Bytes> spares_;
   bool snapshot_expected_ = false;
   std::size_t max_bytes_ = context_.settings.max_buffered_bytes;  // For each session.
-  std::optional<ReplicaIndex> helper_;  // The peer that last gave an old stamp. It is asked first.
+  std::optional<ReplicaIndex> helper_;  // The peer that gives the old stamps, until it falls silent.
 };
 
 }  // namespace tidelock::nopaxos

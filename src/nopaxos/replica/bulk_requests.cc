@@ -1,6 +1,6 @@
 #include "nopaxos/replica/bulk_requests.h"
 
-#include "nopaxos/asks.h"
+#include "nopaxos/runs.h"
 
 namespace tidelock::nopaxos {
 namespace {

@@ -18,18 +18,18 @@ LogFetch::LogFetch(Context& context, LogStore& log_store, ReplicaIndex donor, Du
       log_store_(log_store),
       donor_(donor),
       timeout_(timeout),
-      asks_(context.settings),
+      fetcher_(context.settings),
       lagged_at_(context.now()) {}
 
 void LogFetch::need(Slot trimmed, Slot end) {
   if (!pulling()) progressed_at_ = context_.now();
   needed_ = trimmed;
   newest_ = end;
-  asks_.keep_up_with(end.value);
+  fetcher_.keep_up_with(end.value);
 }
 
 void LogFetch::receive(const LogEntry& entry) {
-  if (entry.committed && note_arrival(asks_, entry, context_.now())) {
+  if (entry.committed && note_arrival(fetcher_, entry, context_.now())) {
     early_.emplace(entry.mark.slot, entry);
     probes_answered_ = 0;
   } else if (pulling() && entry.mark.slot > needed_) {
@@ -47,11 +47,11 @@ bool LogFetch::advance(bool keeps_up) {
   const std::uint64_t first = log_store_.sync_point().next().value;
   const auto have = [&](std::uint64_t slot) { return early_.contains(Slot{slot}); };
   // The donor is not to blame while this replica's own pace or full WAL holds it back.
-  if (!asks_.awaits_answers() || have(first)) {
+  if (!fetcher_.awaits_answers() || have(first)) {
     progressed_at_ = context_.now();
     probes_answered_ = 0;
   }
-  for (Asks::Request& request : asks_.due(first, needed_.value, have, context_.agenda)) {
+  for (ItemRequest& request : fetcher_.due(first, needed_.value, have, context_.agenda)) {
     context_.send(donor_, LogRequest{std::move(request.items)});
   }
   // A donor that has trimmed the entries says nothing, like one that is paused. But it answers a

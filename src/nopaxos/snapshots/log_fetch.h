@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "nopaxos/asks.h"
+#include "nopaxos/fetcher.h"
 #include "nopaxos/state/context.h"
 #include "nopaxos/state/log_store.h"
 
@@ -18,7 +18,7 @@ class LogFetch {
 
   // The leader has no entry up to `trimmed`, and its log ends at `end`.
   void need(Slot trimmed, Slot end);
-  void set_scale(double scale) { asks_.set_scale(scale); }
+  void set_scale(double scale) { fetcher_.set_scale(scale); }
   void receive(const LogEntry& entry);
   // Returns true when it is over: the laggard has kept up with the leader for a while, or the donor
   // has not given what is needed. In the second case it is still pulling().
@@ -37,7 +37,7 @@ class LogFetch {
   Slot newest_;
   int probes_answered_ = 0;  // Since the last needed entry came.
   absl::btree_map<Slot, LogEntry> early_;
-  Asks asks_;
+  Fetcher fetcher_;
   Instant progressed_at_;
   Instant lagged_at_;
   Instant renew_at_;

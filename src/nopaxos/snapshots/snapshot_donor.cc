@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "nopaxos/asks.h"
+#include "nopaxos/runs.h"
 
 namespace tidelock::nopaxos {
 namespace {

@@ -4,12 +4,12 @@
 #include <memory>
 #include <optional>
 
+#include "nopaxos/snapshots/chunk_fetch.h"
 #include "nopaxos/snapshots/snapshotter.h"
 #include "nopaxos/state/context.h"
 
 namespace tidelock::nopaxos {
 
-inline constexpr std::size_t kChunkBytes = 1344;
 inline constexpr Duration kLoanLasts = 10s;  // After the borrower's last request.
 
 // Gives snapshots to laggards. They pull, so they set the pace and remember the progress.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "nopaxos/asks.h"
+#include "nopaxos/runs.h"
 
 namespace tidelock::storage {
 
@@ -23,11 +23,11 @@ bool is_given_up(const nopaxos::HardState& earlier, const nopaxos::ReplicaStatus
 
 }  // namespace
 
-Repair::Work::Work(Salvage salvage, nopaxos::Network& network, const nopaxos::Timing& timing,
+Repair::Work::Work(Salvage salvage, nopaxos::Network& network, const nopaxos::Settings& settings,
                    Instant now)
     : last_write(salvage.last_write),
       log(std::move(salvage.entries), last_write ? std::optional(last_write->log) : std::nullopt),
-      fetch(log, network, timing, now) {}
+      fetch(log, network, settings, now) {}
 
 void Repair::receive(nopaxos::Node from, const nopaxos::Message& message, Instant now) {
   if (!storage_.may_be_mended() || from.role != nopaxos::Role::kReplica ||
@@ -56,7 +56,7 @@ bool Repair::advance(Instant now) {
   }
   const nopaxos::ReplicaStatus status = replica_.status();
   if (status.phase == kFollowing || status.phase == kCatchingUp) led_at_ = now;
-  if (now - led_at_ < timing_.donor_timeout) return false;
+  if (now - led_at_ < settings_.timing().donor_timeout) return false;
   begin_once(now);
   const std::optional<LastWrite>& last_write = work_->last_write;
   if (!last_write || is_given_up(last_write->hard_state, status) ||
@@ -65,7 +65,10 @@ bool Repair::advance(Instant now) {
   }
   if (mend_if_complete(*last_write, status.hard_state)) return true;
   fetching_ = true;
-  work_->fetch.advance(peers_, own_snapshot().mark.slot, now);
+  nopaxos::Agenda agenda;
+  agenda.set_time(now);
+  work_->fetch.advance(peers_, own_snapshot().mark.slot, agenda);
+  deadline_ = now + agenda.end_turn(settings_.heartbeat_interval);
   return false;
 }
 
@@ -73,7 +76,7 @@ void Repair::begin_once(Instant now) {
   if (work_) return;
   Salvage found = storage_.salvage(own_snapshot().mark.slot);
   obstacle_ = found.obstacle;
-  work_.emplace(std::move(found), network_, timing_, now);
+  work_.emplace(std::move(found), network_, settings_, now);
 }
 
 std::vector<const nopaxos::Entry*> Repair::beyond_damage(Slot slot, Instant now) {
@@ -105,6 +108,10 @@ bool Repair::mend_if_complete(LastWrite last_write, const nopaxos::HardState& pr
 std::optional<nopaxos::Lack> Repair::lack() const {
   if (!fetching_ || !work_) return std::nullopt;
   return work_->log.lack(own_snapshot().mark.slot);
+}
+
+std::optional<std::uint8_t> Repair::copied_percent() const {
+  return fetching_ && work_ ? work_->fetch.percent() : std::nullopt;
 }
 
 nopaxos::Prefix Repair::own_snapshot() const {

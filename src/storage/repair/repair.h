@@ -18,14 +18,16 @@ namespace tidelock::storage {
 class Repair {
  public:
   Repair(Storage& storage, const nopaxos::Replica& replica, nopaxos::Network& network,
-         const nopaxos::Timing& timing, Instant now)
-      : storage_(storage), replica_(replica), network_(network), timing_(timing), led_at_(now) {}
+         const nopaxos::Settings& settings, Instant now)
+      : storage_(storage), replica_(replica), network_(network), settings_(settings), led_at_(now) {}
 
   // For every message that the replica gets.
   void receive(nopaxos::Node from, const nopaxos::Message& message, Instant now);
   // Call it after Storage::poll(). Returns true once the disk is mended, and then the storage and
   // the replica must be made anew before any other call. Throws an Error if a write fails.
   [[nodiscard]] bool advance(Instant now);
+  // When to call that again, if it is sooner than the replica's next turn.
+  [[nodiscard]] Instant deadline() const { return fetching_ ? deadline_ : kNever; }
 
   // The entries after `slot` that a damaged disk has and the replica's log lacks, in order, though
   // with holes. The damage may hide a change of view, so some may have replaced entries of that
@@ -34,12 +36,14 @@ class Repair {
 
   // Nothing unless it is fetching.
   [[nodiscard]] std::optional<nopaxos::Lack> lack() const;
+  // How much it has of a peer's snapshot, if it is copying one.
+  [[nodiscard]] std::optional<std::uint8_t> copied_percent() const;
   // Why no peer could help, once that is known.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
 
  private:
   struct Work {
-    Work(Salvage salvage, nopaxos::Network& network, const nopaxos::Timing& timing, Instant now);
+    Work(Salvage salvage, nopaxos::Network& network, const nopaxos::Settings& settings, Instant now);
 
     std::optional<LastWrite> last_write;
     nopaxos::HoledLog log;
@@ -53,7 +57,8 @@ class Repair {
   Storage& storage_;
   const nopaxos::Replica& replica_;
   nopaxos::Network& network_;
-  nopaxos::Timing timing_;
+  nopaxos::Settings settings_;
+  Instant deadline_ = kNever;
   Instant led_at_;
   nopaxos::ReplicaSet peers_{};  // Those that it has heard from.
   std::optional<Work> work_;

@@ -2,16 +2,12 @@
 
 #include <gtest/gtest.h>
 
-#include <deque>
-
-#include "wire/limits.h"
-
 namespace tidelock::nopaxos {
 namespace {
 
 class AsksTest : public testing::Test {
  protected:
-  std::vector<Asks::Request> due_after(Duration wait, std::uint64_t last) {
+  std::vector<ItemRequest> due_after(Duration wait, std::uint64_t last) {
     agenda.set_time(agenda.now() + wait);
     return asks.due(
         1, last, [](std::uint64_t item) { return item == 3; }, agenda);
@@ -89,57 +85,6 @@ TEST_F(AsksTest, ALaggardIsPaced) {
   }
   EXPECT_GT(asked, 0);
   EXPECT_LE(asked, 2 * kMostPerRequest);
-}
-
-// A replica that has just started knows no round trip, and its peers' stamps teach it none.
-TEST_F(AsksTest, ALongWayWithLossGoesAtNearlyTheWholePaceAndAsksForLittleTwice) {
-  constexpr std::uint64_t kItems = 40'000;
-  asks.set_scale(kMostCatchUpScale);
-  agenda.set_time(Instant(1s));
-  std::vector<bool> have(2 * kItems);
-  std::deque<std::pair<Instant, std::uint64_t>> coming;
-  std::size_t asked = 0;
-  for (std::uint64_t next = 0; next < kItems; agenda.set_time(agenda.now() + 50us)) {
-    const auto has = [&](std::uint64_t item) -> bool { return have[item]; };
-    for (const auto& request : asks.due(next, have.size() - 1, has, agenda)) {
-      for_each_item(request.items, [&](std::uint64_t item) {
-        if (++asked % 50 != 0) coming.emplace_back(agenda.now() + 2ms, item);
-      });
-    }
-    for (; !coming.empty() && coming.front().first <= agenda.now(); coming.pop_front()) {
-      asks.close(coming.front().second, wire::kMaxMessage);
-      have[coming.front().second] = true;
-    }
-    while (have[next]) ++next;
-  }
-  const double bytes_per_second =
-      kItems * wire::kMaxMessage / ((agenda.now() - Instant(1s)) / 1.0s);
-  EXPECT_GT(bytes_per_second, 0.85 * kMostCatchUpScale * settings.catch_up_bytes_per_second);
-  EXPECT_LT(asked, kItems * 1.15);
-}
-
-TEST_F(AsksTest, SeveralRequestsATurnKeepThePaceThoughTurnsAreRareAndNeverExceedIt) {
-  asks.set_scale(kMostCatchUpScale);
-  asks.set_requests_per_turn(8);
-  agenda.set_time(Instant(1s));
-  std::uint64_t next = 0;
-  for (const Duration turn : {500us, 20us}) {
-    const std::uint64_t first = next;
-    for (const Instant end = agenda.now() + 200ms; agenda.now() < end;) {
-      const auto has_none = [](std::uint64_t) { return false; };
-      for (const auto& request : asks.due(next, 1'000'000, has_none, agenda)) {
-        ASSERT_LE(count_items(request.items), kMostPerRequest);
-        for_each_item(request.items, [&](std::uint64_t item) {
-          EXPECT_EQ(item, next++);
-          asks.close(item, wire::kMaxMessage);
-        });
-      }
-      agenda.set_time(agenda.now() + turn);
-    }
-    const double bytes_per_second = (next - first) * wire::kMaxMessage / 0.2;
-    EXPECT_NEAR(bytes_per_second / (kMostCatchUpScale * settings.catch_up_bytes_per_second), 1,
-                0.05);
-  }
 }
 
 TEST(ForEachItem, AGreedyRequestGetsABoundedAnswer) {

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "nopaxos/asks.h"
+#include "nopaxos/runs.h"
 
 namespace tidelock::nopaxos {
 namespace {

@@ -20,8 +20,8 @@ class Asks {
 
   // What to ask for now among the items from `first` to `last`. Earlier ones are forgotten.
   [[nodiscard]] std::vector<ItemRequest> due(std::uint64_t first, std::uint64_t last,
-                                         absl::FunctionRef<bool(std::uint64_t)> have,
-                                         Agenda& agenda);
+                                             absl::FunctionRef<bool(std::uint64_t)> have,
+                                             Agenda& agenda);
   // These return whether it had been asked for. Only the first takes it as a measure of distance.
   bool arrived(std::uint64_t item, std::size_t bytes, Instant now);
   bool close(std::uint64_t item, std::size_t bytes);

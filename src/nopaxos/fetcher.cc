@@ -8,12 +8,12 @@ namespace {
 // How far it asks beyond the first missing item. That bounds its memory, and the donor's cache.
 constexpr std::uint64_t kMostReach = 8192;
 constexpr Duration kPaceSlack = 2ms;  // A busy loop turns about this often.
-constexpr Duration kUnknownRoundTrip = 1ms;
 constexpr int kSmoothing = 8;
 constexpr std::size_t kItemsPerProbe = 2;
 constexpr unsigned kMostDoublings = 10;
+constexpr int kProbesPerSilence = 8;
+constexpr Duration kLongestProbeWait = 100ms;  // Unless the path is longer.
 constexpr std::size_t kRequestsPerWindow = 4;  // At least, so that the path never runs empty.
-constexpr double kWindowsPerRoundTrip = 2;     // The pace, which leaves room for slow start.
 
 }  // namespace
 
@@ -54,27 +54,27 @@ void Fetcher::forget_outside(std::uint64_t first, std::uint64_t last) {
 }
 
 // Only an answer to a later ask shows a loss, as in TCP's RACK. So a queue or a pause of any length
-// causes no copies. When a pause ends, the answers that it held up get their time again.
+// causes no copies.
 void Fetcher::find_losses(Agenda& agenda) {
   const Duration wait = round_trip() * 5 / 4 + min_retry_;
   for (; !sent_.empty(); sent_.pop_front()) {
     const Sent& oldest = sent_.front();
     if (!is_on_its_way(oldest)) continue;
-    if (oldest.at > path_.answered_ask_at) return;
-    if (!agenda.reached(std::max(oldest.at, path_.silence_ended_at) + wait)) return;
-    // The rest of the request that was answered last may still be coming.
-    if (oldest.at == path_.answered_ask_at && !agenda.reached(path_.heard_at + wait)) return;
+    if (oldest.at > path_.perhaps_answered_ask_at) return;
+    // Unless it was overtaken, it may be behind the answers that are still coming.
+    const bool overtaken = oldest.at < path_.answered_ask_at;
+    if (!agenda.reached((overtaken ? oldest.at : path_.heard_at) + wait)) return;
     lost_.insert(oldest.item);
-    path_.window.note_loss();
+    path_.window.note_loss(oldest.at);
   }
 }
 
 void Fetcher::fill_window(std::vector<ItemRequest>& requests, std::uint64_t end, Have have,
                           Agenda& agenda) {
   const auto window = static_cast<std::size_t>(path_.window.bytes() / mean_bytes_);
-  const std::size_t full_request = std::clamp<std::size_t>(window / kRequestsPerWindow, 1, kMostPerRequest);
-  const Duration base = path_.window.base_round_trip().value_or(0s);
-  spread_.set_rate(kWindowsPerRoundTrip * path_.window.bytes() / (std::max(base, kPaceSlack / 100) / 1.0s));
+  const std::size_t full_request =
+      std::clamp<std::size_t>(window / kRequestsPerWindow, 1, kMostPerRequest);
+  spread_.set_rate(path_.window.bytes_per_second());
 
   const auto finds_new = [&] {
     while (next_ < end && (have(next_) || open_.contains(next_))) ++next_;
@@ -85,18 +85,25 @@ void Fetcher::fill_window(std::vector<ItemRequest>& requests, std::uint64_t end,
     if (room < (lost_.empty() ? full_request : 1)) return path_.window.note_full();
     if (!limit_.allows(agenda)) return;
     if (!spread_.allows(agenda)) return path_.window.note_full();
-    for (room = std::min(room, kMostPerRequest); room > 0 && (!lost_.empty() || finds_new()); --room) {
-      ask(requests, lost_.empty() ? next_ : *lost_.begin(), agenda.now());
+    for (room = std::min(room, kMostPerRequest); room > 0 && (!lost_.empty() || finds_new());
+         --room) {
+      ask(requests, lost_.empty() ? next_++ : *lost_.begin(), agenda.now());
     }
   }
 }
 
-// A probe is small, so it need not grow rarer than a heartbeat. The answer to it shows what is lost.
+// The answer to a probe shows what is lost. A probe is small, so beyond a heartbeat the waits grow
+// only slowly: a donor that comes back should not be taken for gone.
 void Fetcher::probe_if_silent(std::vector<ItemRequest>& requests, Agenda& agenda) {
-  const auto oldest = std::ranges::find_if(sent_, [&](const Sent& each) { return is_on_its_way(each); });
+  const auto oldest =
+      std::ranges::find_if(sent_, [&](const Sent& each) { return is_on_its_way(each); });
   if (oldest == sent_.end()) return;
-  const Duration longest = std::max(heartbeat_, 2 * path_.window.base_round_trip().value_or(0s));
-  const Duration wait = (2 * round_trip() + min_retry_) * (1 << std::min(path_.probes, kMostDoublings));
+  const Duration silence = path_.probes > 0 ? path_.probed_at - oldest->at : 0s;
+  const Duration usual = std::max(2 * round_trip(), silence / kProbesPerSilence);
+  const Duration longest = std::max({heartbeat_, 2 * path_.window.base_round_trip().value_or(0s),
+                                     std::min(usual, kLongestProbeWait)});
+  const Duration wait =
+      (2 * round_trip() + min_retry_) * (1 << std::min(path_.probes, kMostDoublings));
   const Instant since = std::max({oldest->at, path_.heard_at, path_.probed_at});
   if (!agenda.reached(since + std::min(wait, longest))) return;
 
@@ -106,11 +113,13 @@ void Fetcher::probe_if_silent(std::vector<ItemRequest>& requests, Agenda& agenda
   auto each = open_.begin();
   for (std::size_t count = 0; count < kItemsPerProbe && each != open_.end(); ++count, ++each) {
     ask(requests, each->first, agenda.now());
+    each->second.probed = true;
   }
 }
 
 void Fetcher::ask(std::vector<ItemRequest>& requests, std::uint64_t item, Instant now) {
   Ask& ask = open_[item];
+  if (ask.attempts == 0) ask.first_at = now;
   if (ask.attempts == 0) limit_.charge();
   spread_.charge();
   ask.at = now;
@@ -121,21 +130,27 @@ void Fetcher::ask(std::vector<ItemRequest>& requests, std::uint64_t item, Instan
 
 bool Fetcher::arrived(std::uint64_t item, std::size_t bytes, Instant now) {
   const auto found = open_.find(item);
+  if (item < next_) path_.heard_at = now;  // A donor that sends copies is not silent.
   if (found == open_.end()) return false;
   const Ask ask = found->second;
   const Duration waited = now - ask.at;
+  const std::optional<Duration> base = path_.window.base_round_trip();
+  path_.answered_ask_at = std::max(path_.answered_ask_at, ask.first_at);
+  // A quicker answer is to an earlier ask for the same item.
+  if (ask.attempts == 1 || waited >= base.value_or(0s)) {
+    path_.perhaps_answered_ask_at = std::max(path_.perhaps_answered_ask_at, ask.at);
+    if (ask.attempts == 1 || (base && !ask.probed))
+      path_.window.note_answer(ask.at, charge_for(bytes), now);
+  }
   if (ask.attempts == 1) {
     Duration& smoothed = path_.smoothed_round_trip;
     smoothed = smoothed == 0s ? waited : smoothed + (waited - smoothed) / kSmoothing;
     path_.last_round_trip = waited;
-    path_.window.note_answer(ask.at, charge_for(bytes), now);
+  } else if (is_unanswered()) {  // The silence may have been the round trip.
+    const Duration at_most = base ? std::max(heartbeat_, 2 * round_trip()) : kLongestProbeWait;
+    path_.last_round_trip = std::min(now - ask.first_at, at_most);
   }
-  // A quicker answer is to an earlier ask for the same item.
-  if (ask.attempts == 1 || waited >= path_.window.base_round_trip().value_or(0s)) {
-    path_.answered_ask_at = std::max(path_.answered_ask_at, ask.at);
-  }
-  if (std::exchange(path_.probes, 0) > 0) path_.silence_ended_at = now;
-  path_.heard_at = now;
+  path_.probes = 0;
   mean_bytes_ += (static_cast<double>(charge_for(bytes)) - mean_bytes_) / kSmoothing;
   return close(item, bytes);
 }
@@ -167,8 +182,8 @@ bool Fetcher::is_on_its_way(const Sent& sent) const {
 }
 
 Duration Fetcher::round_trip() const {
-  if (!path_.window.base_round_trip()) return kUnknownRoundTrip;
-  return std::max(path_.smoothed_round_trip, path_.last_round_trip);
+  const Duration measured = std::max(path_.smoothed_round_trip, path_.last_round_trip);
+  return measured > 0s ? measured : min_retry_;
 }
 
 }  // namespace tidelock::nopaxos

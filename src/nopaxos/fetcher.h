@@ -46,8 +46,10 @@ class Fetcher {
 
  private:
   struct Ask {
-    Instant at;  // The last time.
+    Instant first_at;
+    Instant at;
     unsigned attempts = 0;
+    bool probed = false;  // It was asked for again without being known to be lost.
   };
   struct Sent {
     std::uint64_t item = 0;
@@ -58,9 +60,10 @@ class Fetcher {
     CongestionWindow window;
     Duration smoothed_round_trip{};
     Duration last_round_trip{};
-    Instant answered_ask_at = Instant::min();  // The latest ask that is known to be answered.
+    // The latest ask that has been answered for certain, and the latest that may have been.
+    Instant answered_ask_at = Instant::min();
+    Instant perhaps_answered_ask_at = Instant::min();
     Instant heard_at = Instant::min();
-    Instant silence_ended_at = Instant::min();
     Instant probed_at = Instant::min();
     unsigned probes = 0;  // Since the last answer.
   };
@@ -68,7 +71,8 @@ class Fetcher {
   void forget_outside(std::uint64_t first, std::uint64_t last);
   void find_losses(Agenda& agenda);
   void probe_if_silent(std::vector<ItemRequest>& requests, Agenda& agenda);
-  void fill_window(std::vector<ItemRequest>& requests, std::uint64_t end, Have have, Agenda& agenda);
+  void fill_window(std::vector<ItemRequest>& requests, std::uint64_t end, Have have,
+                   Agenda& agenda);
   void ask(std::vector<ItemRequest>& requests, std::uint64_t item, Instant now);
   [[nodiscard]] bool is_on_its_way(const Sent& sent) const;
   [[nodiscard]] Duration round_trip() const;

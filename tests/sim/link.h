@@ -11,6 +11,8 @@ namespace tidelock::sim {
 // One direction of a machine's network link, with a plain queue that drops at its tail.
 class Link {
  public:
+  static constexpr std::size_t kHeaderBytes = 100;  // Of the seal, UDP and IP.
+
   struct Shape {
     double bits_per_second = 0;
     std::size_t queue_bytes = 1'500'000;  // Linux queues 1,000 packets.
@@ -27,8 +29,6 @@ class Link {
   }
 
  private:
-  static constexpr std::size_t kHeaderBytes = 100;
-
   [[nodiscard]] Duration time_for(std::size_t bytes) const {
     return std::chrono::ceil<Duration>(8.0s * bytes / shape_.bits_per_second);
   }

@@ -1,4 +1,6 @@
 // Bulk transfers over links with deep queues. See journal/one-fetcher.md.
+#include <set>
+
 #include "sim/damaged_disks.h"
 #include "sim/story.h"
 #include "storage/inventory.h"
@@ -11,6 +13,8 @@ using nopaxos::Slot;
 enum class Way { kStamps, kAdoption, kSnapshot };
 
 struct Story {
+  friend std::ostream& operator<<(std::ostream& out, const Story& it) { return out << it.name; }
+
   const char* name;
   Way way;
   std::size_t laggards;
@@ -18,7 +22,7 @@ struct Story {
   double loss = 0;
 };
 
-constexpr std::size_t kLeases = 4000;
+constexpr std::size_t kLeases = 8000;
 
 Plan plan_for(Way way) {
   if (way != Way::kSnapshot) return {};
@@ -28,20 +32,29 @@ Plan plan_for(Way way) {
 void fill(Cluster& cluster) {
   ClientHost& writer = cluster.add_client();
   for (std::size_t i = 0; i < kLeases; ++i) {
-    cluster.await(writer.acquire(fmt::format("old/{}", i), {.ttl = 1h, .value = Bytes(1000, 'v')}));
+    const Wish wish{.ttl = 1h, .value = fmt::format("{:256}", i)};  // Equal ones are stored once.
+    ASSERT_TRUE(cluster.await(writer.acquire(fmt::format("old/{}", i), wish))->granted());
   }
 }
 
-// The bytes of the old stamps, the entries and the chunks that are sent from now on.
-void count_bulk(Cluster& cluster, double& bytes) {
-  const auto is_repair = [](const nopaxos::Stamp& stamp) { return stamp.committed == Slot{}; };
-  cluster.trap((carrying<nopaxos::Stamp>(is_repair) || carrying<nopaxos::LogEntry>() ||
-                carrying<nopaxos::Chunk>()) &&
-               Filter{[&bytes](const Packet& packet) {
-                 bytes += static_cast<double>(packet.bytes->size());
-                 return false;
-               }});
-}
+// What the old stamps, the entries and the chunks take of the links from now on.
+struct Bulk {
+  explicit Bulk(Cluster& cluster) {
+    const auto is_repair = [](const nopaxos::Stamp& stamp) { return stamp.committed == Slot{}; };
+    cluster.trap((carrying<nopaxos::Stamp>(is_repair) || carrying<nopaxos::LogEntry>() ||
+                  carrying<nopaxos::Chunk>()) &&
+                 Filter{[this](const Packet& packet) {
+                   const auto bits = 8.0 * (packet.bytes->size() + Link::kHeaderBytes);
+                   sent_bits += bits;
+                   if (seen.emplace(packet.to, *packet.bytes).second) needed_bits += bits;
+                   return false;
+                 }});
+  }
+
+  std::set<std::pair<Address, Bytes>> seen;
+  double sent_bits = 0;
+  double needed_bits = 0;  // Without the copies.
+};
 
 void narrow(Cluster& cluster, Link::Shape link) {
   for (const ReplicaHost& replica : cluster.replicas()) {
@@ -82,8 +95,7 @@ TEST_P(NarrowLinks, ACatchUpFillsTheLinkAndLeavesTheGroupItsWrites) {
   const double usual = writes_a_second_until([&] { return written == 200; });
 
   const NoFailover no_failover(cluster);
-  double sent = 0;
-  count_bulk(cluster, sent);
+  Bulk bulk(cluster);
   const Slot missed = cluster.committed().end();
   const TrueTime began = cluster.world().now();
   for (ReplicaHost* laggard : laggards) laggard->start();
@@ -91,12 +103,13 @@ TEST_P(NarrowLinks, ACatchUpFillsTheLinkAndLeavesTheGroupItsWrites) {
     return std::ranges::all_of(laggards, [&](auto* each) { return each->status().end >= missed; });
   });
 
-  const double needed = 1100.0 * kLeases * static_cast<double>(count);
   const double took = (cluster.world().now() - began) / 1.0s;
   EXPECT_GT(meanwhile / usual, 0.9);
-  EXPECT_LT(sent / needed, 1.25);
-  EXPECT_LT(took / (8 * needed / link.bits_per_second), 2);
-  fmt::print("FIG {} writes {:.2f} sent {:.2f} time {:.2f}\n", name, meanwhile/usual, sent/needed, took / (8 * needed / link.bits_per_second));
+  EXPECT_LT(bulk.sent_bits / bulk.needed_bits, 1.1);
+  EXPECT_LT(took / (bulk.needed_bits / link.bits_per_second), 1.5);
+  fmt::print("FIG {} writes {:.2f} sent {:.2f} time {:.2f} of {:.2f}\n", name, meanwhile / usual,
+             bulk.sent_bits / bulk.needed_bits, took / (bulk.needed_bits / link.bits_per_second),
+             took);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -110,7 +123,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Story{"Snapshot", Way::kSnapshot, 1, {100e6}},
                     Story{"SnapshotForTwo", Way::kSnapshot, 2, {100e6}},
                     Story{"SnapshotWithLoss", Way::kSnapshot, 1, {100e6}, 0.01}),
-    [](const auto& info) { return info.param.name; });
+    testing::PrintToStringParamName());
 
 TEST(NarrowLinksAndDamage, ThreeRepairsOfASnapshotTakeLittleLongerThanTheLinksNeed) {
   constexpr Link::Shape kLink{20e6};
@@ -120,22 +133,22 @@ TEST(NarrowLinksAndDamage, ThreeRepairsOfASnapshotTakeLittleLongerThanTheLinksNe
   for (const std::size_t index : {0, 1, 2}) {
     ReplicaHost::DiskImage image = cluster.replicas()[index].copy_disk();
     for (auto& [file, bytes] : image) {
-      if (file.starts_with(storage::kSnapshotFile)) bytes.at(100'000) ^= 1;
+      if (file.starts_with(storage::kSnapshotFile) && bytes.size() > 100'000) bytes[100'000] ^= 1;
     }
     cluster.replicas()[index].roll_back(image);
   }
   cluster.heal();
   narrow(cluster, kLink);
-  double sent = 0;
-  count_bulk(cluster, sent);
+  Bulk bulk(cluster);
 
-  const double needed = 3 * 1100.0 * kLeases;
-  cluster.eventually(
-      "a disk is repaired", [&] { return cluster.probes()["disk repaired"] > 0; },
-      std::chrono::ceil<Duration>(1.5s * 8 * needed / kLink.bits_per_second));
+  const TrueTime began = cluster.world().now();
+  cluster.eventually("a disk is repaired", [&] { return cluster.probes()["disk repaired"] > 0; });
+  const double took = (cluster.world().now() - began) / 1.0s;
+  EXPECT_LT(bulk.sent_bits / bulk.needed_bits, 1.1);
+  EXPECT_LT(took / (bulk.needed_bits / kLink.bits_per_second), 1.5);
+  fmt::print("FIG repair sent {:.2f} time {:.2f} of {:.2f}\n", bulk.sent_bits / bulk.needed_bits,
+             took / (bulk.needed_bits / kLink.bits_per_second), took);
   cluster.settle();
-  EXPECT_LT(sent / needed, 1.5);
-  fmt::print("FIG repair sent {:.2f}\n", sent/needed);
 }
 
 }  // namespace

@@ -176,7 +176,8 @@ class Diagnosis {
                  "handover` with the old configuration");
     }
     if (const Indexes behind = needed_laggards(); status_.has_quorum() && !behind.empty()) {
-      return add(fmt::format("the group waits for {} to catch up", names_of(kReplica, behind)),
+      return add(fmt::format("the group waits for {} to catch up{}", names_of(kReplica, behind),
+                             progress_of(behind.front())),
                  "that needs no help; if it makes no progress, check the network and the disks");
     }
     if (status_.awaits_replay()) {
@@ -197,6 +198,9 @@ class Diagnosis {
                  "run a mended program without that setting, or see `tidelock accept-loss`");
     }
     if (const auto away = diagnose_away_disks(status_)) return findings_.push_back(*away);
+    if (std::vector<Finding> copying = diagnose_copying_repairs(status_); !copying.empty()) {
+      return void(std::ranges::move(copying, std::back_inserter(findings_)));
+    }
     std::ranges::move(diagnose_repairs(status_), std::back_inserter(findings_));
     status_.awaits_trust() ? explain_wait_for_trust() : explain_lack_of_quorum(down);
   }
@@ -396,10 +400,16 @@ class Diagnosis {
     }
   }
 
+  [[nodiscard]] std::string progress_of(std::uint8_t index) const {
+    const nopaxos::ReplicaStatus& replica = status_.replicas[index]->status;
+    if (replica.phase != nopaxos::ReplicaStatus::Phase::kCatchingUp) return {};
+    return fmt::format("; replica {} has {}% of a snapshot", index, replica.fetched_percent);
+  }
+
   void note_laggards() {
     for (const std::uint8_t index : status_.indexes(kReplica)) {
       if (!status_.replicas[index] || status_.in_view(index) || status_.foreign(index)) continue;
-      add(fmt::format("replica {} does not vote yet", index),
+      add(fmt::format("replica {} does not vote yet{}", index, progress_of(index)),
           status_.replicas[index]->status.halted
               ? "it has stopped at halt_at_slot; remove that setting, and restart it"
               : "it catches up by itself; if its lag grows instead, check its network and its "

@@ -50,7 +50,7 @@ void Follower::receive(const Sync& sync) {
 // longer than the one before, and other replicas may share the disk. Twice the new stamps come on
 // top, so a slow disk still catches up.
 Slot Follower::end_of_gentle_write() {
-  if (std::exchange(written_, log_store_.written()) != written_)
+  if (std::exchange(written_, log_store_.written()) != written_ || stamped_at_write_ == Slot{})
     stamped_at_write_ = gaps_.stamped();
   return written_ + kOldSlotsPerWrite + 2 * lead(gaps_.stamped(), stamped_at_write_);
 }
@@ -59,7 +59,7 @@ void Follower::extend_log(bool gently) {
   const Log& log = log_store_.log();
   const Slot gentle_end = end_of_gentle_write();
   for (int i = 0; i < kAppendedPerTurn; ++i) {
-    if (gently && log.end() >= gentle_end) return;
+    if ((gently || !established_) && log.end() >= gentle_end) return;
     // What is not known to be committed cannot be trimmed, so it must not grow without bound.
     if (log.bytes_after(log_store_.sync_point()) > context_.settings.max_buffered_bytes) {
       const Slot durable = log_store_.durable_end();

@@ -72,7 +72,8 @@ class GapRepair {
   SpareBuffers<Bytes> spares_;
   bool snapshot_expected_ = false;
   std::size_t max_bytes_ = context_.settings.max_buffered_bytes;  // For each session.
-  std::optional<ReplicaIndex> helper_;  // The peer that gives the old stamps, until it falls silent.
+  std::optional<ReplicaIndex>
+      helper_;  // The peer that gives the old stamps, until it falls silent.
 };
 
 }  // namespace tidelock::nopaxos

@@ -18,20 +18,15 @@ bool is_bulk(const Message& message) {
 
 bool BulkRequests::admit(ReplicaIndex from, const Message& message) {
   if (!is_bulk(message)) return true;
-  if (waiting_.empty() && handled_ < kPerTurn) {
-    ++handled_;
-    return true;
-  }
   if (waiting_.size() < kMostWaiting) waiting_.emplace_back(from, message);
   return false;
 }
 
 bool BulkRequests::end_turn(absl::FunctionRef<void(ReplicaIndex, const Message&)> handle) {
-  for (; handled_ < kPerTurn && !waiting_.empty(); ++handled_) {
+  for (std::size_t handled = 0; handled < kPerTurn && !waiting_.empty(); ++handled) {
     handle(waiting_.front().first, waiting_.front().second);
     waiting_.pop_front();
   }
-  handled_ = 0;
   return !waiting_.empty();
 }
 

@@ -10,8 +10,8 @@
 
 namespace tidelock::nopaxos {
 
-// Bounds what a donor gives to laggards in one turn, since its own votes wait for the turn's end.
-// Requests pile up during any pause, and together they can ask for ten thousand datagrams.
+// A donor answers laggards last in a turn, so that its votes leave first. It bounds those answers,
+// since the votes wait for the turn's end, and requests pile up during any pause.
 class BulkRequests {
  public:
   static constexpr std::size_t kPerTurn = 4;
@@ -19,11 +19,10 @@ class BulkRequests {
 
   // Whether to handle the message now. If not, it is as if the network had delayed or lost it.
   [[nodiscard]] bool admit(ReplicaIndex from, const Message& message);
-  // Handles as many waiting requests as the turn has room for. Returns whether some are left.
+  // Handles a few of the waiting requests. Returns whether some are left.
   [[nodiscard]] bool end_turn(absl::FunctionRef<void(ReplicaIndex, const Message&)> handle);
 
  private:
-  std::size_t handled_ = 0;  // In this turn.
   std::deque<std::pair<ReplicaIndex, Message>> waiting_;
 };
 

@@ -77,7 +77,8 @@ void HoleFetch::ask_for_entries(const ReplicaSet& peers, Slot covered, Agenda& a
   for (ReplicaIndex index = 0; index < kMaxReplicas; ++index) {
     if (!peers[index]) continue;
     Peer& peer = peers_[index];
-    peer.given.erase(peer.given.begin(), asks_anew ? peer.given.end() : peer.given.lower_bound(first));
+    peer.given.erase(peer.given.begin(),
+                     asks_anew ? peer.given.end() : peer.given.lower_bound(first));
     const auto have = [&](std::uint64_t item) { return peer.given.contains(item); };
     for (ItemRequest& request : peer.fetcher.due(first, first + count - 1, have, agenda)) {
       for (Run& run : request.items) run.first = top_.value - (run.first + run.count - 1);

@@ -29,7 +29,8 @@ void LogFetch::need(Slot trimmed, Slot end) {
 }
 
 void LogFetch::receive(const LogEntry& entry) {
-  if (entry.committed && note_arrival(fetcher_, entry, context_.now())) {
+  if (entry.committed && can_run(entry) &&
+      fetcher_.arrived(entry.mark.slot.value, batch_bytes(entry), context_.now())) {
     early_.emplace(entry.mark.slot, entry);
     probes_answered_ = 0;
   } else if (pulling() && entry.mark.slot > needed_) {

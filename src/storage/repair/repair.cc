@@ -111,7 +111,8 @@ std::optional<nopaxos::Lack> Repair::lack() const {
 }
 
 std::optional<std::uint8_t> Repair::copied_percent() const {
-  return fetching_ && work_ ? work_->fetch.percent() : std::nullopt;
+  const std::optional percent = fetching_ && work_ ? work_->fetch.percent() : std::nullopt;
+  return percent ? std::optional(std::max<std::uint8_t>(*percent, 1)) : std::nullopt;
 }
 
 nopaxos::Prefix Repair::own_snapshot() const {

@@ -19,7 +19,11 @@ class Repair {
  public:
   Repair(Storage& storage, const nopaxos::Replica& replica, nopaxos::Network& network,
          const nopaxos::Settings& settings, Instant now)
-      : storage_(storage), replica_(replica), network_(network), settings_(settings), led_at_(now) {}
+      : storage_(storage),
+        replica_(replica),
+        network_(network),
+        settings_(settings),
+        led_at_(now) {}
 
   // For every message that the replica gets.
   void receive(nopaxos::Node from, const nopaxos::Message& message, Instant now);
@@ -36,14 +40,15 @@ class Repair {
 
   // Nothing unless it is fetching.
   [[nodiscard]] std::optional<nopaxos::Lack> lack() const;
-  // How much it has of a peer's snapshot, if it is copying one.
+  // How much it has of a peer's snapshot, from 1, if it is copying one.
   [[nodiscard]] std::optional<std::uint8_t> copied_percent() const;
   // Why no peer could help, once that is known.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
 
  private:
   struct Work {
-    Work(Salvage salvage, nopaxos::Network& network, const nopaxos::Settings& settings, Instant now);
+    Work(Salvage salvage, nopaxos::Network& network, const nopaxos::Settings& settings,
+         Instant now);
 
     std::optional<LastWrite> last_write;
     nopaxos::HoledLog log;

@@ -19,7 +19,7 @@ TEST(BulkRequests, APileIsAnsweredInOrderAndAFewInEachTurn) {
   };
   constexpr std::size_t kTurns = 5;
   for (std::uint64_t i = 0; i < kTurns * BulkRequests::kPerTurn; ++i) {
-    if (requests.admit(1, bulk(i))) answer(1, bulk(i));
+    EXPECT_FALSE(requests.admit(1, bulk(i))) << "the turn's votes go first";
   }
   for (std::size_t turn = 1; turn <= kTurns; ++turn) {
     EXPECT_EQ(requests.end_turn(answer), turn < kTurns);
@@ -44,7 +44,7 @@ TEST(BulkRequests, ThePileIsBounded) {
     answered += requests.admit(1, bulk(i)) ? 1 : 0;
   }
   while (requests.end_turn([&](ReplicaIndex, const Message&) { ++answered; })) continue;
-  EXPECT_EQ(answered, BulkRequests::kPerTurn + BulkRequests::kMostWaiting);
+  EXPECT_EQ(answered, BulkRequests::kMostWaiting);
 }
 
 }  // namespace

@@ -103,7 +103,7 @@ void CongestionWindow::begin_round(Instant now) {
   draining_ = now - period_began_at_ >= period;
   if (!draining_) return;
   period_began_at_ = now;
-  if (std::exchange(starved_, true) && period_ == kPeriod) base_ = period_least_;
+  if (std::exchange(starved_, true)) base_ = period_least_;
   period_least_ = Duration::max();
   period_ = std::min(2 * period_, kPeriod);
 }

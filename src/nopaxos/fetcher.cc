@@ -74,7 +74,7 @@ void Fetcher::fill_window(std::vector<ItemRequest>& requests, std::uint64_t end,
   const auto window = static_cast<std::size_t>(path_.window.bytes() / mean_bytes_);
   const std::size_t full_request =
       std::clamp<std::size_t>(window / kRequestsPerWindow, 1, kMostPerRequest);
-  spread_.set_rate(path_.window.bytes_per_second());
+  spread_.set_rate(path_.window.bytes_per_second() * wire::kMaxMessage / mean_bytes_);
 
   const auto finds_new = [&] {
     while (next_ < end && (have(next_) || open_.contains(next_))) ++next_;
@@ -113,14 +113,16 @@ void Fetcher::probe_if_silent(std::vector<ItemRequest>& requests, Agenda& agenda
   auto each = open_.begin();
   for (std::size_t count = 0; count < kItemsPerProbe && each != open_.end(); ++count, ++each) {
     ask(requests, each->first, agenda.now());
-    each->second.probed = true;
+    each->second.ambiguous = true;
   }
 }
 
 void Fetcher::ask(std::vector<ItemRequest>& requests, std::uint64_t item, Instant now) {
   Ask& ask = open_[item];
-  if (ask.attempts == 0) ask.first_at = now;
-  if (ask.attempts == 0) limit_.charge();
+  if (ask.attempts == 0) {
+    ask = {.first_at = now, .ambiguous = item >= forgotten_.first && item <= forgotten_.second};
+    limit_.charge();
+  }
   spread_.charge();
   ask.at = now;
   add_item(requests, ask.attempts++, item);
@@ -136,13 +138,15 @@ bool Fetcher::arrived(std::uint64_t item, std::size_t bytes, Instant now) {
   const Duration waited = now - ask.at;
   const std::optional<Duration> base = path_.window.base_round_trip();
   path_.answered_ask_at = std::max(path_.answered_ask_at, ask.first_at);
+  const bool is_certain = ask.attempts == 1 && !ask.ambiguous;
   // A quicker answer is to an earlier ask for the same item.
-  if (ask.attempts == 1 || waited >= base.value_or(0s)) {
+  if (is_certain || waited >= base.value_or(0s)) {
     path_.perhaps_answered_ask_at = std::max(path_.perhaps_answered_ask_at, ask.at);
-    if (ask.attempts == 1 || (base && !ask.probed))
+    if (is_certain || (base && !ask.ambiguous)) {
       path_.window.note_answer(ask.at, charge_for(bytes), now);
+    }
   }
-  if (ask.attempts == 1) {
+  if (is_certain) {
     Duration& smoothed = path_.smoothed_round_trip;
     smoothed = smoothed == 0s ? waited : smoothed + (waited - smoothed) / kSmoothing;
     path_.last_round_trip = waited;
@@ -159,11 +163,11 @@ bool Fetcher::close(std::uint64_t item, std::size_t bytes) {
   if (open_.erase(item) == 0) return false;
   lost_.erase(item);
   limit_.settle(bytes);
-  spread_.settle(bytes);
   return true;
 }
 
 void Fetcher::clear() {
+  if (!open_.empty()) forgotten_ = {open_.begin()->first, open_.rbegin()->first};
   open_.clear();
   lost_.clear();
   sent_.clear();

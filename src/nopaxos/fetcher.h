@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <utility>
 #include <vector>
 
 #include "nopaxos/congestion_window.h"
@@ -49,7 +50,7 @@ class Fetcher {
     Instant first_at;
     Instant at;
     unsigned attempts = 0;
-    bool probed = false;  // It was asked for again without being known to be lost.
+    bool ambiguous = false;  // An earlier ask for it is not known to be lost.
   };
   struct Sent {
     std::uint64_t item = 0;
@@ -88,6 +89,7 @@ class Fetcher {
   absl::btree_map<std::uint64_t, Ask> open_;  // On their way, or lost.
   absl::btree_set<std::uint64_t> lost_;
   std::deque<Sent> sent_;   // In order. It has some that are no longer on their way.
+  std::pair<std::uint64_t, std::uint64_t> forgotten_{1, 0};  // The first and last that clear() forgot.
   std::uint64_t next_ = 0;  // No later item has been looked at.
 };
 

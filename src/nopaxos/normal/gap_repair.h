@@ -51,7 +51,7 @@ class GapRepair {
     std::size_t bytes = 0;
     Asks asks;
     Fetcher bulk;  // In place of `asks`, for a follower that lacks old stamps or a long run.
-    std::optional<Node> bulk_donor;
+    std::optional<Node> donor;  // Whom `bulk` asks first.
   };
 
   // Null if that session's stamps are not kept.

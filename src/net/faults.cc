@@ -46,6 +46,7 @@ void FaultBoard::set_weather(const Weather& weather) {
   shared_->delay = weather.delay;
   shared_->server_datagrams_per_second = weather.server_datagrams_per_second;
   shared_->mtu = weather.mtu;
+  shared_->server_queue = weather.server_queue;
 }
 
 void FaultBoard::block(Station from, Station to, bool on) {
@@ -82,7 +83,8 @@ Weather FaultBoard::weather() const {
           shared_->doomed_stamp_percent,
           shared_->delay,
           shared_->server_datagrams_per_second,
-          static_cast<std::uint32_t>(shared_->mtu)};
+          static_cast<std::uint32_t>(shared_->mtu),
+          shared_->server_queue};
 }
 
 bool FaultBoard::blocked(Station from, Station to) const { return shared_->blocks[from][to] > 0; }

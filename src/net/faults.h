@@ -27,6 +27,8 @@ struct Weather {
   double server_datagrams_per_second = 0;  // See NetworkQueue. Zero is no limit.
   std::uint32_t mtu =
       0;  // Larger packets are lost, as if they had IPv6's header. Zero is no limit.
+  Duration
+      server_queue{};  // The longest that NetworkQueue holds what is sent. Zero is its default.
 };
 
 // One end of a link. The board's owner decides what each number stands for.
@@ -63,6 +65,7 @@ class FaultBoard {
   [[nodiscard]] bool dooms_stamp(std::uint64_t slot) const;  // The same for all who ask.
   [[nodiscard]] Duration sync_delay(Station station) const;
   [[nodiscard]] double datagrams_per_second() const { return shared_->server_datagrams_per_second; }
+  [[nodiscard]] Duration server_queue() const { return shared_->server_queue; }
   // The one thing that the servers write: the CPU time that they have all spent waiting awake.
   void add_time_spun(std::chrono::milliseconds time) const { shared_->millis_spun += time.count(); }
   [[nodiscard]] Duration time_spun() const { return 1ms * shared_->millis_spun.load(); }
@@ -82,7 +85,8 @@ class FaultBoard {
     std::array<std::atomic<Zone>, kMaxStations> zones;
     std::array<std::array<std::atomic<Duration>, kMaxZones>, kMaxZones> zone_delays;
     std::atomic<std::uint64_t> mtu;
-    std::array<Duration, 3> spare;
+    std::atomic<Duration> server_queue;
+    std::array<Duration, 2> spare;
   };
   static_assert(sizeof(Shared) == 10'056, "release 0.2 takes a board of no other size");
 

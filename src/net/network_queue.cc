@@ -12,6 +12,12 @@ std::uint32_t NetworkQueue::add_lane() {
   return verdicts_.size() - 1;
 }
 
+void NetworkQueue::set_longest_sending_wait(Duration wait) {
+  constexpr auto kSending = static_cast<std::size_t>(Direction::kSent);
+  const std::scoped_lock lock(mutex_);
+  longest_wait_[kSending] = wait > 0s ? wait : kLongestWait[kSending];
+}
+
 Instant NetworkQueue::exchange(std::uint32_t lane, Direction direction,
                                std::span<const Entry> entries, double per_second, Instant now,
                                std::vector<Verdict>& verdicts) {
@@ -38,7 +44,7 @@ void NetworkQueue::serve_until(Instant now, double per_second) {
 
     const Entry entry = waiting_[direction].front();
     waiting_[direction].pop_front();
-    const bool in_time = start - entry.entered <= kLongestWait[direction];
+    const bool in_time = start - entry.entered <= longest_wait_[direction];
     verdicts_[entry.lane].push_back(in_time ? Verdict::kPassed : Verdict::kDropped);
     if (!in_time) continue;
     const std::chrono::duration<double> service(per_second > 0 ? entry.cost / per_second : 0);
@@ -66,6 +72,7 @@ void QueueLane::hold(const Datagram& datagram, Instant now) {
 
 void QueueLane::release(Instant now, Deliver deliver) {
   if (held_.empty()) return;
+  board_->queue().set_longest_sending_wait(board_->server_queue());
   const Instant busy_until = board_->queue().exchange(
       number_, direction_, new_entries_, board_->datagrams_per_second(), now, verdicts_);
   new_entries_.clear();

@@ -35,6 +35,7 @@ class NetworkQueue {
   };
 
   [[nodiscard]] std::uint32_t add_lane();
+  void set_longest_sending_wait(Duration wait);  // Zero is the default.
 
   // Queues `entries`, and hands over the verdicts on the lane's oldest entries that are known by
   // `now`. Returns a time before which there will be no further verdict.
@@ -47,6 +48,7 @@ class NetworkQueue {
   std::mutex mutex_;  // Guards all below.
   std::array<std::deque<Entry>, 2> waiting_;
   std::vector<std::vector<Verdict>> verdicts_;  // By lane.
+  std::array<Duration, 2> longest_wait_ = kLongestWait;
   Instant busy_until_;
   std::size_t next_direction_ = 0;
 };

@@ -88,9 +88,10 @@ class Fetcher {
   double mean_bytes_ = wire::kMaxMessage;     // Of an item.
   absl::btree_map<std::uint64_t, Ask> open_;  // On their way, or lost.
   absl::btree_set<std::uint64_t> lost_;
-  std::deque<Sent> sent_;   // In order. It has some that are no longer on their way.
-  std::pair<std::uint64_t, std::uint64_t> forgotten_{1, 0};  // The first and last that clear() forgot.
-  std::uint64_t next_ = 0;  // No later item has been looked at.
+  std::deque<Sent> sent_;  // In order. It has some that are no longer on their way.
+  std::pair<std::uint64_t, std::uint64_t> forgotten_{1,
+                                                     0};  // The first and last that clear() forgot.
+  std::uint64_t next_ = 0;                                // No later item has been looked at.
 };
 
 }  // namespace tidelock::nopaxos

@@ -9,7 +9,7 @@ namespace tidelock::nopaxos {
 // Whom a follower asks for a snapshot or much log: each other follower in turn, and the busy leader
 // last. Two laggards go opposite ways, so that each gets a donor's link to itself.
 [[nodiscard]] inline ReplicaIndex bulk_donor(const Context& context, unsigned attempt,
-                                            ReplicaIndex leader) {
+                                             ReplicaIndex leader) {
   auto all = context.donors(leader);
   if (leader == context.self || all.size() < 2) return context.donor(attempt, leader);
   const auto after_leader = [&](ReplicaIndex place) {

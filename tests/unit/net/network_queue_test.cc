@@ -71,6 +71,13 @@ TEST_F(NetworkQueues, WhatArrivesWaitsTwoSecondsAtMost) {
   EXPECT_EQ(in.passed.back(), start + 2s);
 }
 
+TEST_F(NetworkQueues, ADeepQueueHoldsWhatIsSentForLonger) {
+  board.set_weather({.server_datagrams_per_second = 1000, .server_queue = 120ms});
+  out.offer(5000, start);
+  run_until_empty();
+  EXPECT_EQ(out.passed.back(), start + 120ms);
+}
+
 TEST_F(NetworkQueues, WhatIsSentWaitsTenMillisecondsAtMost) {
   out.offer(5000, start);
   run_until_empty();

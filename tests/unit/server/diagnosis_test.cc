@@ -277,11 +277,28 @@ TEST_F(Diagnosing, AVerifiedReplicaThatMustCatchUpFirstIsNamed) {
   EXPECT_THAT(first().problem, Not(HasSubstr("replica 4")));
 
   for (const int index : {3, 4}) status.replicas[index]->status.hard_state.trust = Trust::kVerified;
+  status.replicas[4]->status.fetched_percent = 40;
   EXPECT_THAT(first().problem, HasSubstr("waits for replica 4 to catch up"));
+  EXPECT_THAT(first().problem, HasSubstr("40% of a snapshot"));
   EXPECT_THAT(first().advice, Not(HasSubstr("accept-loss")));
 
   for (const int index : {1, 2}) status.replicas[index]->status.hard_state.trust = Trust::kVerified;
   EXPECT_THAT(first().problem, Not(HasSubstr("replica 4")));
+}
+
+TEST_F(Diagnosing, ARepairThatIsCopyingShowsItsProgressAndNeedsNoOperator) {
+  restart_all(Trust::kVerified);
+  for (const int index : {0, 1, 2}) {
+    status.replicas[index]->status.hard_state.trust = Trust::kLost;
+    status.replicas[index]->lacks = nopaxos::Lack{{1}, {9}};
+  }
+  const auto names_loss =
+      testing::Contains(testing::Field(&Finding::advice, HasSubstr("accept-loss")));
+  ASSERT_THAT(diagnose(status, config), names_loss);
+
+  status.replicas[1]->status.fetched_percent = 40;
+  EXPECT_THAT(first().problem, HasSubstr("has 40% of a peer's snapshot"));
+  EXPECT_THAT(diagnose(status, config), Not(names_loss));
 }
 
 TEST_F(Diagnosing, ABareMajorityIsAWarning) {

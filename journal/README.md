@@ -12,6 +12,7 @@ Entries from before release 0.5.0 use [older words](layout-and-names.md#old-word
 - [proof-or-order](proof-or-order.md): after a possible loss, disks, silent servers and keys count only with proof or the operator's order.
 - [clean-stops](clean-stops.md): a cleanly stopped disk counts after a reboot, beside the peers that it named; and the setting that trusts disks.
 - [zones-and-spares](zones-and-spares.md): frontends route clients to their own zone, and a spare does what an operator would.
+- [one-fetcher](one-fetcher.md): congestion control for catching up, repairs and backups.
 - [lent-log](lent-log.md): a donor keeps the log after a snapshot that it has lent.
 - [what-no-server-can-know](what-no-server-can-know.md): the disasters that servers cannot detect: the arguments, those that were refuted, and the fixes that were declined.
 - [view-change](view-change.md): why a new leader takes one best log instead of merging.

@@ -14,14 +14,14 @@
 With `catch_up_bytes_per_second = 8000000`, the longest gap in catching up was 81 ms. With unlimited links, the repair took 2.8 s.
 During the repair `status` showed no progress, said that the group waited for an operator, and named `accept-loss`.
 
-**Cause,** from reading the code. No bulk transfer slows down on loss or delay.
+**Cause,** from reading the code. No bulk transfer slowed down on loss or delay.
 
-- `Asks::due` has a fixed pace, of 671 Mbit/s or more. `Asks::wait_after` caps a retry's wait at `failure_timeout`, so once the donor's queue is that long, copies keep it full. Votes and heartbeats wait in the same queue.
-- Later attempts go to the other peers, and fill their links too. After a view change, the log comes from the new leader alone.
-- `HoleFetch::advance` asks again for its whole window of 256 chunks every 10 ms, which is 275 Mbit/s. No setting paces it, and a repair does not report the download.
+- `Asks::due` had a fixed pace, of 671 Mbit/s or more. `Asks::wait_after` capped a retry's wait at `failure_timeout`, so once the donor's queue was that long, copies kept it full. Votes and heartbeats waited in the same queue.
+- Later attempts went to the other peers, and filled their links too. After a view change, the log came from the new leader alone.
+- `HoleFetch::advance` asked again for its whole window of 256 chunks every 10 ms, which is 275 Mbit/s. No setting paced it, and a repair did not report the download.
 
-## Still open
+**Fix.** All bulk transfers go through [one fetcher](../one-fetcher.md), whose window shrinks on delay and loss. It asks again only for what a later answer shows to be lost.
+A follower adopts a long log from the other followers, and a donor votes before it answers. `status` shows how much of a snapshot has come, and advises no `accept-loss` while a repair is copying.
 
-All bulk transfers need one fetcher, with a window that shrinks on loss or delay, and retries that follow the round trip. A donor's votes must not queue behind them, and `status` should show their progress. No fix has been tried.
-
-`Backlog.CatchingUpSlowsDown…` is expected to fail: over narrow links, a follower that catches up within 10 s at a low pace does not at the default. Calls took at most 100 ms in such a story, probably because a simulated link queues only 10 ms of what it sends. So no test shows the stall yet, or the repair.
+**Tests.** `NarrowLinks.*`, `NarrowLinksAndDamage.*`, `Fetcher.*`, `Backlog.CatchingUpSlowsDown…` and `Diagnosing.ARepairThatIsCopying…`.
+The simulator had missed the bug, because its links queued only 10 ms. It now has links with deep queues.

@@ -107,9 +107,6 @@ TEST_P(NarrowLinks, ACatchUpFillsTheLinkAndLeavesTheGroupItsWrites) {
   EXPECT_GT(meanwhile / usual, 0.9);
   EXPECT_LT(bulk.sent_bits / bulk.needed_bits, 1.1);
   EXPECT_LT(took / (bulk.needed_bits / link.bits_per_second), 1.5);
-  fmt::print("FIG {} writes {:.2f} sent {:.2f} time {:.2f} of {:.2f}\n", name, meanwhile / usual,
-             bulk.sent_bits / bulk.needed_bits, took / (bulk.needed_bits / link.bits_per_second),
-             took);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -146,8 +143,6 @@ TEST(NarrowLinksAndDamage, ThreeRepairsOfASnapshotTakeLittleLongerThanTheLinksNe
   const double took = (cluster.world().now() - began) / 1.0s;
   EXPECT_LT(bulk.sent_bits / bulk.needed_bits, 1.1);
   EXPECT_LT(took / (bulk.needed_bits / kLink.bits_per_second), 1.5);
-  fmt::print("FIG repair sent {:.2f} time {:.2f} of {:.2f}\n", bulk.sent_bits / bulk.needed_bits,
-             took / (bulk.needed_bits / kLink.bits_per_second), took);
   cluster.settle();
 }
 

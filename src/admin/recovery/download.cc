@@ -3,7 +3,7 @@
 #include "admin/recovery/patience.h"
 #include "base/error.h"
 #include "net/clock.h"
-#include "nopaxos/snapshots/chunk_fetch.h"
+#include "nopaxos/chunk_fetch.h"
 
 namespace tidelock::server {
 namespace {

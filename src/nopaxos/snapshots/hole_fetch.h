@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
+#include "nopaxos/chunk_fetch.h"
 #include "nopaxos/holed_log.h"
 #include "nopaxos/network.h"
-#include "nopaxos/snapshots/chunk_fetch.h"
 
 namespace tidelock::nopaxos {
 

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "nopaxos/snapshots/chunk_fetch.h"
+#include "nopaxos/chunk_fetch.h"
 #include "nopaxos/snapshots/snapshotter.h"
 #include "nopaxos/state/context.h"
 

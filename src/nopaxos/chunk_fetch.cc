@@ -1,4 +1,4 @@
-#include "nopaxos/snapshots/chunk_fetch.h"
+#include "nopaxos/chunk_fetch.h"
 
 #include <algorithm>
 

@@ -1,0 +1,1 @@
+# One fetcher for bulk transfers

@@ -43,7 +43,8 @@ namespace tidelock::nopaxos {
   EVENT(kSequencerSuperseded, "sequencers_superseded")               \
   EVENT(kReadUnlogged, "reads_unlogged")                             \
   EVENT(kReadSentAgain, "reads_sent_again")                          \
-  EVENT(kReadFellBack, "reads_fallen_back")
+  EVENT(kReadFellBack, "reads_fallen_back")                          \
+  EVENT(kBacklogSkipped, "backlogs_skipped")
 // clang-format on
 
 #define TIDELOCK_EVENT_ENUMERATOR(enumerator, name) enumerator,

@@ -253,6 +253,14 @@ struct LogEntry {
   Entry entry;
 };
 
+// From cluster version 5. Nothing is being committed, so the leader lets a laggard go on from
+// `base`, if that is quicker than catching up. The entry after `base` is committed too.
+struct Shortcut {
+  Prefix base;
+  ConfigNumber config;              // In force there.
+  std::uint32_t missing_bytes = 0;  // From the end of the laggard's log, or else the most.
+};
+
 // ---- Session change
 
 // A standby sequencer offers itself. Naming the session to replace makes a late copy harmless.
@@ -373,7 +381,8 @@ using Message =
                  Invitation, LinkCheck, Detoured, StateFingerprint, WithGroup<Votes>,
                  WithGroup<Ping>, WithGroup<Suspicion>, WithGroup<DoViewChange>, MemberNews, Echo,
                  EchoReply, ConfirmRequest, Confirmation, ReadBatch, ReadResults,
-                 PromiseWithEvidence, FetchRequest, FetchResult, PlacedResults, VersionCommitted>;
+                 PromiseWithEvidence, FetchRequest, FetchResult, PlacedResults, VersionCommitted,
+                 Shortcut>;
 
 // Votes and promises carry the membership at the end of the sender's log. Pings and pre-votes carry
 // the latest that the sender knows to be committed.

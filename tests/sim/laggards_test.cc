@@ -112,8 +112,11 @@ TEST(Laggard, WritesItsBacklogInBoundedStepsWhileTheOthersServe) {
   EXPECT_LT(most_unsynced, 6000);  // One write under way, and the next.
 }
 
+// Each segment takes a sync, so with the usual small ones this disk would be slower than the log.
 TEST(Laggard, CatchesUpThoughMoreThanSuchAStepIsStampedDuringEachWrite) {
-  Cluster cluster({.settings = {.tick_interval = 200us, .idle_after = 1h}});
+  Plan plan{.settings = {.tick_interval = 200us, .idle_after = 1h}};
+  plan.layout.segment_bytes = storage::Layout().segment_bytes;
+  Cluster cluster(plan);
   ReplicaHost& laggard = cluster.follower(3);
   laggard.crash();
   cluster.run_for(2s);

@@ -72,6 +72,7 @@ nopaxos::Settings draw_settings(Random& random, std::uint8_t sequencers) {
       .varied_timing = draw_timing(random, heartbeat, timeout),
   };
   settings.max_unanswered_slots = settings.repair_window_slots;
+  if (settings.log_tail_bytes > 0) settings.least_backlog_bytes = 4 * settings.log_tail_bytes;
   return settings;
 }
 

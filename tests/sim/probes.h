@@ -17,6 +17,7 @@ inline constexpr auto kProbeNames = std::to_array<std::string_view>({
     "restarted verified",
     "restarted unproven",
     "restarted lost",
+    "restarted with a hole",
     "stopped by its disk",
     "loss abandoned",
     "old cluster lifted",

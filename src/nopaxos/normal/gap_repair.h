@@ -34,6 +34,8 @@ class GapRepair {
   // If the buffer overflows before a snapshot arrives, it is the oldest stamps that are not needed.
   void expect_snapshot(bool expected) { snapshot_expected_ = expected; }
   void set_scale(double scale);  // See SnapshotStore::scale_for().
+  // Until the next set_scale().
+  void buffer_at_most(std::size_t bytes) { max_bytes_ = std::min(max_bytes_, bytes); }
 
  private:
   using Buffer = absl::btree_map<Slot, Bytes>;

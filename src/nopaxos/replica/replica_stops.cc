@@ -36,8 +36,8 @@ bool Replica::is_needed() const {
 bool Replica::stop() {
   if (is_needed()) log_store_.park(live_voting_peers());
   if (!log_store_.parking().parked()) return true;
-  log_store_.note_syncs();
-  log_store_.write();
+  log_store_.note_syncs(context_.now());
+  log_store_.write(context_.now());
   return log_store_.last_synced() >= log_store_.last_needed();
 }
 

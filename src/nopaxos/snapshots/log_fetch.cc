@@ -74,6 +74,7 @@ bool LogFetch::append_arrived() {
   while (pulling() && early_.contains(log_store_.sync_point().next())) {
     const Slot committed = log_store_.sync_point();
     if (committed == log.end() && log_store_.wal_space().full()) break;
+    if (log_store_.is_backlogged()) break;
     LogEntry next = std::move(early_.extract(committed.next()).mapped());
     if (log.prefix(committed).extended_by(next.entry).mark != next.mark) return false;
     if (!log.holds(next.mark)) {

@@ -14,11 +14,12 @@ constexpr std::uint64_t kEvictionsPerResidentLog = 256;
 }  // namespace
 
 LogStore::LogStore(Wal& wal, const Prefix& snapshot, Recovered recovered,
-                   const ClusterConfig& config, LogArchive* archive)
+                   const ClusterConfig& config, LogArchive* archive, std::uint64_t least_backlog_bytes)
     : wal_(wal),
       log_(snapshot, config),
       hard_state_(recovered.hard_state),
-      snapshot_slot_(snapshot.mark.slot) {
+      snapshot_slot_(snapshot.mark.slot),
+      budget_(least_backlog_bytes) {
   if (recovered.vouchers != ReplicaSet{}) {
     parking_ = {recovered.vouchers, hard_state_.trust == Trust::kVerified};
     hard_state_.trust = std::min(hard_state_.trust, Trust::kUnproven);
@@ -76,13 +77,6 @@ DiskEvidence LogStore::parking() const {
   return hard_state_.trust == Trust::kUnproven ? parking_ : DiskEvidence{};
 }
 
-// The marker follows only writes that say verified. Their vouchers still keep the disk from voting.
-HardState LogStore::hard_state_to_write() const {
-  HardState hard_state = hard_state_;
-  if (parking().marked) hard_state.trust = Trust::kVerified;
-  return hard_state;
-}
-
 bool LogStore::promise_is_durable() const { return durable_.hard_state.promised == view(); }
 
 bool LogStore::view_is_durable() const {
@@ -99,10 +93,28 @@ WalSpace LogStore::wal_space() const {
   return space;
 }
 
+std::uint64_t LogStore::backlog_after(Slot slot) const {
+  const Slot committed = std::max({slot, sync_point(), committed_elsewhere_});
+  return log_.bytes_after(slot) - log_.bytes_after(committed);
+}
+
+bool LogStore::is_backlogged() const {
+  return backlog_after(written_) > budget_.bytes() || backlog_after(durable_.end) > budget_.most();
+}
+
+// Only a disk that has forgotten nothing skips. It must have the configuration already, so that its
+// files name the release that can read them.
+bool LogStore::may_skip_to(Slot base, ConfigNumber config) const {
+  if (hard_state_.counts_as() != Trust::kVerified || is_damaged()) return false;
+  if (base <= std::max(written_, log_.trimmed())) return false;
+  const ClusterConfig& own = log_.config_at(std::clamp(durable_.end, log_.trimmed(), sync_point()));
+  return own.number == config && own.version >= kVersion5;
+}
+
 void LogStore::promise(const View& view) {
   check(view > hard_state_.promised, "promises only rise");
   hard_state_.promised = view;
-  must_write_ = true;
+  promise_unwritten_ = true;
 }
 
 void LogStore::install(const Generations& generations, ReplicaIndex self) {
@@ -176,13 +188,26 @@ void LogStore::splice(Slot after, std::vector<Entry> entries) {
 }
 
 void LogStore::note_snapshot(const Prefix& prefix, const ClusterConfig& config) {
+  const bool within_hole = has_hole() && prefix.mark.slot < log_.trimmed();
   snapshot_slot_ = prefix.mark.slot;
-  if (!log_.holds(prefix.mark)) {
+  if (!log_.holds(prefix.mark) && !within_hole) {
     rewind(sync_point());
     log_ = Log(prefix, config);
   }
   advance_sync_point(snapshot_slot_);
   wal_.trim(snapshot_slot_);
+}
+
+// What follows `next` in this log stays, since it may be part of the view's starting log.
+void LogStore::skip_to(const Prefix& base, Entry next) {
+  if (log_.holds(base.extended_by(next).mark)) {
+    while (log_.trimmed() < base.mark.slot) log_.trim_one();
+  } else {
+    rewind(sync_point());
+    log_ = Log(base, log_.config_at(sync_point()));
+    log_.append(std::move(next));
+  }
+  advance_sync_point(base.mark.slot.next());
 }
 
 void LogStore::trim(Slot needed, std::uint64_t tail_bytes) {
@@ -197,10 +222,11 @@ void LogStore::trim(Slot needed, std::uint64_t tail_bytes) {
 
 void LogStore::evict(LogArchive& archive) {
   // The WAL may already have reused the space of what the snapshot covers.
-  considered_ = std::max(considered_, snapshot_slot_);
+  considered_ = std::max({considered_, snapshot_slot_, log_.trimmed()});
   const Slot last = std::min({sync_point(), durable_end(), considered_ + kTrimmedPerTurn});
   // Many at once, so that their memory merges in the heap, and malloc has few cold blocks to sort.
   const std::uint64_t resident = archive.resident_bytes();
+  budget_.set_most(resident);
   const bool is_due =
       log_.bytes_after(considered_) > resident + resident / kEvictionsPerResidentLog;
   while (is_due && considered_ < last && log_.bytes_after(considered_.next()) > resident) {
@@ -239,29 +265,52 @@ void LogStore::rewrite_damaged() {
   must_write_ = true;
 }
 
-WriteNumber LogStore::last_needed() const {
-  const WriteNumber begun = in_flight_.empty() ? durable_.number : in_flight_.back().number;
-  return must_write_ || written_ != log_.end() ? begun.next() : begun;
+bool LogStore::has_changes() const {
+  return must_write_ || promise_unwritten_ || written_ != log_.end();
 }
 
-void LogStore::note_syncs() {
+WriteNumber LogStore::last_needed() const {
+  const WriteNumber begun = in_flight_.empty() ? durable_.number : in_flight_.back().number;
+  return has_changes() ? begun.next() : begun;
+}
+
+void LogStore::note_syncs(Instant now) {
   while (!in_flight_.empty() && in_flight_.front().number <= wal_.synced()) {
     durable_ = in_flight_.front();
     in_flight_.pop_front();
+    budget_.note_write(durable_.bytes, now - durable_.began_at);
   }
 }
 
-void LogStore::write() {
-  if ((!must_write_ && written_ == log_.end()) || !wal_.ready()) return;
+// A part of a backlog leaves the disk as it might have been earlier, but for a higher promise. Any
+// other change is true only of the whole log.
+Slot LogStore::end_of_write(Slot keep) const {
+  if (must_write_ || backlog_after(keep) <= budget_.bytes()) return log_.end();
+  const std::uint64_t rest = log_.bytes_after(keep) - budget_.bytes();
+  Slot end = keep.next();
+  while (log_.bytes_after(end.next()) >= rest) ++end;
+  return end;
+}
+
+void LogStore::write(Instant now) {
+  if (!has_changes() || !wal_.ready()) return;
   const Slot keep = std::max(written_, log_.trimmed());
+  const Slot end = end_of_write(keep);
   std::vector<const LoggedEntry*> entries;
-  entries.reserve(lead(log_.end(), keep));
-  for (Slot slot = keep.next(); slot <= log_.end(); ++slot) entries.push_back(log_.find(slot));
+  entries.reserve(lead(end, keep));
+  for (Slot slot = keep.next(); slot <= end; ++slot) entries.push_back(log_.find(slot));
+  const std::uint64_t bytes = log_.bytes_after(keep) - log_.bytes_after(end);
+
+  HardState stored = hard_state_;
+  stored.sync_point = std::min(stored.sync_point, end);
+  // The marker follows only writes that say verified. Their vouchers still keep the disk from
+  // voting.
+  if (parking().marked) stored.trust = Trust::kVerified;
   wal_.set_vouchers(parking().vouchers);
-  in_flight_.push_back({wal_.write(hard_state_to_write(), keep, entries), hard_state_, log_.end()});
-  bytes_written_ += (log_.bytes_after(keep) / kDiskBlock + 1) * kDiskBlock;
-  written_ = log_.end();
-  must_write_ = false;
+  in_flight_.push_back({wal_.write(stored, keep, entries), hard_state_, end, bytes, now});
+  bytes_written_ += (bytes / kDiskBlock + 1) * kDiskBlock;
+  written_ = end;
+  must_write_ = promise_unwritten_ = false;
 }
 
 }  // namespace tidelock::nopaxos

@@ -4,19 +4,21 @@
 #include <deque>
 #include <vector>
 
+#include "nopaxos/settings.h"
 #include "nopaxos/state/log.h"
+#include "nopaxos/state/write_budget.h"
 #include "protocol/wal.h"
 
 namespace tidelock::nopaxos {
 
 // A replica's log and hard state, and how much of them is on disk. Changes take effect in memory at
-// once; all those made between two calls of write() reach the disk together.
+// once, and reach the disk together. Only a backlog of committed entries may take several writes.
 class LogStore {
  public:
   // `snapshot` is the prefix of the latest snapshot, or the empty prefix. `config` is in force
   // there.
   LogStore(Wal& wal, const Prefix& snapshot, Recovered recovered, const ClusterConfig& config = {},
-           LogArchive* archive = nullptr);
+           LogArchive* archive = nullptr, std::uint64_t least_backlog_bytes = kLeastBacklogBytes);
 
   [[nodiscard]] const Log& log() const { return log_; }
   [[nodiscard]] const HardState& hard_state() const { return hard_state_; }
@@ -42,6 +44,16 @@ class LogStore {
   [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
   // With the entries that are waiting to be written.
   [[nodiscard]] WalSpace wal_space() const;
+  // Whether the group has committed more than this disk can soon write. Nothing should be appended
+  // then: it would stay in memory, and every later vote would wait for it.
+  [[nodiscard]] bool is_backlogged() const;
+  [[nodiscard]] std::uint64_t most_backlog_bytes() const { return budget_.most(); }
+  // Whether it has skipped slots that no snapshot covers yet. They end at the log's base.
+  [[nodiscard]] bool has_hole() const { return snapshot_slot_ < log_.trimmed(); }
+  // The last committed slot to which the snapshot and the log can bring a state machine.
+  [[nodiscard]] Slot runnable_end() const { return has_hole() ? snapshot_slot_ : sync_point(); }
+  // `config` is in force at `base`.
+  [[nodiscard]] bool may_skip_to(Slot base, ConfigNumber config) const;
 
   void promise(const View& view);
   void install(const Generations& generations, ReplicaIndex self);
@@ -52,6 +64,8 @@ class LogStore {
   // view yet. It keeps its trust only if `generations` give it its place.
   void enter_history(const Generations& generations, ReplicaIndex self);
   void advance_sync_point(Slot slot);
+  // The group has committed so many slots, though perhaps not this log's entries.
+  void note_committed(Slot slot) { committed_elsewhere_ = slot; }
 
   void append(Entry entry);
   void append_batch(ByteView batch) { log_.append_batch(batch); }
@@ -63,6 +77,9 @@ class LogStore {
   // A snapshot of `prefix` has been published, whether taken here or fetched. `config` is the
   // snapshot's.
   void note_snapshot(const Prefix& prefix, const ClusterConfig& config);
+  // Makes the log begin at `base`, though no snapshot covers that. `next` follows it, and both are
+  // committed. The disk needs that entry's digest, to prove what peers give it for the hole.
+  void skip_to(const Prefix& base, Entry next);
   // Frees some of what the snapshot covers, but nothing after `needed`.
   void trim(Slot needed, std::uint64_t tail_bytes);
   // Moves the older entries out of memory, a few at each call. That includes those that have yet to
@@ -79,33 +96,40 @@ class LogStore {
   // that are in memory, which must reach back to the snapshot. That snapshot must be sound.
   void rewrite_damaged();
 
-  void note_syncs();
-  void write();
+  void note_syncs(Instant now = {});
+  void write(Instant now = {});
 
  private:
   struct Write {
     WriteNumber number;
     HardState hard_state;
     Slot end;  // How much of what it wrote is still part of the log.
+    std::uint64_t bytes = 0;
+    Instant began_at{};
   };
 
   [[nodiscard]] bool append_recovered(Recovered& recovered, LogArchive* archive);
   void recover(Recovered recovered, LogArchive* archive);
   void rewind(Slot keep);
-  [[nodiscard]] HardState hard_state_to_write() const;
+  [[nodiscard]] std::uint64_t backlog_after(Slot slot) const;
+  [[nodiscard]] bool has_changes() const;
+  [[nodiscard]] Slot end_of_write(Slot keep) const;
 
   Wal& wal_;
   Log log_;
   HardState hard_state_;
   DiskEvidence parking_;
   Slot snapshot_slot_;
-  bool must_write_ = false;  // There is more to write than new entries.
+  bool must_write_ = false;  // There is more to write than new entries and a promise.
+  bool promise_unwritten_ = false;
   Slot written_;
+  Slot committed_elsewhere_;
   Slot considered_;  // For eviction, up to here.
   Slot last_evicted_;
   std::deque<Write> in_flight_;
   Write durable_;
   std::uint64_t bytes_written_ = 0;
+  WriteBudget budget_;
 };
 
 }  // namespace tidelock::nopaxos

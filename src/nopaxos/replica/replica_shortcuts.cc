@@ -30,8 +30,8 @@ void Replica::take_shortcut(const LogEntry& entry) {
 
 void Replica::fill_hole() {
   has_kept_up_ = has_kept_up_ || (keeps_up() && log_store_.may_vote());
-  const bool hopes = !log_store_.has_hole() || has_working_leader() || is_cut_off() ||
-                     (fetch_ && fetch_->has_donor());
+  const bool hopes = !log_store_.has_hole() || is_cut_off() || (fetch_ && fetch_->has_donor()) ||
+                     (has_working_leader() && !log_store_.wal_space().full());
   if (hopes) hoped_at_ = context_.now();
   if (!log_store_.has_hole() || fetch_ || entering_) return;
   log_fetch_.reset();

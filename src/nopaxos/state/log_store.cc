@@ -105,7 +105,7 @@ bool LogStore::is_backlogged() const {
 // Only a disk that has forgotten nothing skips. It must have the configuration already, so that its
 // files name the release that can read them.
 bool LogStore::may_skip_to(Slot base, ConfigNumber config) const {
-  if (hard_state_.counts_as() != Trust::kVerified || is_damaged()) return false;
+  if (hard_state_.counts_as() != Trust::kVerified || is_damaged() || wal_space().full()) return false;
   if (base <= std::max(written_, log_.trimmed())) return false;
   const ClusterConfig& own = log_.config_at(std::clamp(durable_.end, log_.trimmed(), sync_point()));
   return own.number == config && own.version >= kVersion5;

@@ -122,12 +122,13 @@ enum class Action : std::uint8_t {
   kDeafen,
   kCut,
   kSlowDisk,
+  kThrottleDisk,
   kWipe,
   kRollback,
   kStarve,
 };
-inline constexpr std::array<std::string_view, 10> kActionNames{
-    "kill", "stop", "pause", "isolate", "deafen", "cut", "slow-disk", "wipe", "rollback", "starve"};
+inline constexpr std::array<std::string_view, 11> kActionNames{
+    "kill", "stop", "pause", "isolate", "deafen", "cut", "slow-disk", "throttle-disk", "wipe", "rollback", "starve"};
 
 struct Fault {
   Duration at{};

@@ -14,6 +14,7 @@ namespace {
 using server::Member;
 
 constexpr Duration kSlowSync = 200ms;
+constexpr std::uint32_t kThrottledBytesPerSecond = 5 << 20;
 
 bool kills(Action action) {
   return action == Action::kKill || action == Action::kWipe || action == Action::kRollback;
@@ -158,6 +159,8 @@ void Saboteur::inflict(const Blow& blow, Member victim, bool on) {
       return;
     case Action::kSlowDisk:
       return cluster_.delay_syncs(victim.index, on ? kSlowSync : 0ms);
+    case Action::kThrottleDisk:
+      return cluster_.throttle_disk(victim.index, on ? kThrottledBytesPerSecond : 0);
     case Action::kStarve:
       starvers_.erase(victim);
       if (const pid_t pid = cluster_.pid(victim); on && pid != 0) {

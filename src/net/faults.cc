@@ -58,6 +58,15 @@ void FaultBoard::delay_syncs(Station station, Duration delay) {
   shared_->sync_delays.at(station) = delay;
 }
 
+void FaultBoard::throttle_disk(Station station, std::uint32_t bytes_per_second) {
+  shared_->throttled_disk = station;
+  shared_->disk_rate = bytes_per_second;
+}
+
+std::uint32_t FaultBoard::disk_rate(Station station) const {
+  return shared_->throttled_disk == station ? shared_->disk_rate.load() : 0;
+}
+
 void FaultBoard::place(Station station, Zone zone) { shared_->zones.at(station) = zone; }
 
 void FaultBoard::delay_between(Zone one, Zone other, Duration delay) {

@@ -53,6 +53,8 @@ class FaultBoard {
   // Blocks nest: a link works again when each has been lifted.
   void block(Station from, Station to, bool on);
   void delay_syncs(Station station, Duration delay);
+  // One disk at a time writes no faster than this. Zero lifts the limit.
+  void throttle_disk(Station station, std::uint32_t bytes_per_second);
   void place(Station station, Zone zone);
   void delay_between(Zone one, Zone other, Duration delay);  // Each way, on top of the weather's.
 
@@ -62,6 +64,7 @@ class FaultBoard {
   [[nodiscard]] Duration zone_delay(Station from, Station to, const Address& peer) const;
   [[nodiscard]] bool dooms_stamp(std::uint64_t slot) const;  // The same for all who ask.
   [[nodiscard]] Duration sync_delay(Station station) const;
+  [[nodiscard]] std::uint32_t disk_rate(Station station) const;
   [[nodiscard]] double datagrams_per_second() const { return shared_->server_datagrams_per_second; }
   // The one thing that the servers write: the CPU time that they have all spent waiting awake.
   void add_time_spun(std::chrono::milliseconds time) const { shared_->millis_spun += time.count(); }
@@ -82,7 +85,8 @@ class FaultBoard {
     std::array<std::atomic<Zone>, kMaxStations> zones;
     std::array<std::array<std::atomic<Duration>, kMaxZones>, kMaxZones> zone_delays;
     std::atomic<std::uint64_t> mtu;
-    std::array<Duration, 3> spare;
+    std::array<Duration, 2> spare;
+    std::atomic<std::uint32_t> throttled_disk, disk_rate;
   };
   static_assert(sizeof(Shared) == 10'056, "release 0.2 takes a board of no other size");
 

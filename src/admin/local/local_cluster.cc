@@ -206,6 +206,10 @@ void LocalCluster::cut(Member one, Member other, bool on) {
   block(other, one, on);
 }
 
+void LocalCluster::throttle_disk(std::uint8_t replica, std::uint32_t bytes_per_second) {
+  board().throttle_disk(station_of(replica_member(replica)), bytes_per_second);
+}
+
 void LocalCluster::delay_syncs(std::uint8_t replica, Duration delay) {
   board().delay_syncs(station_of(replica_member(replica)), delay);
 }

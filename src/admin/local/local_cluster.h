@@ -69,6 +69,7 @@ class LocalCluster {
   void cut_off_clients(Member member, bool on = true);  // Both ways.
   void cut(Member one, Member other, bool on = true);
   void delay_syncs(std::uint8_t replica, Duration delay);
+  void throttle_disk(std::uint8_t replica, std::uint32_t bytes_per_second);
   [[nodiscard]] Duration time_spun() { return board().time_spun(); }  // By all servers, so far.
 
  private:

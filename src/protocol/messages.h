@@ -254,7 +254,8 @@ struct LogEntry {
 };
 
 // From cluster version 5. Nothing is being committed, so the leader lets a laggard go on from
-// `base`, if that is quicker than catching up. The entry after `base` is committed too.
+// `base`, if that is quicker than catching up. The entry after `base` is committed too. That
+// laggard then passes it on, to say what it needs a snapshot of.
 struct Shortcut {
   Prefix base;
   ConfigNumber config;              // In force there.

@@ -4,6 +4,11 @@
 #include <utility>
 
 namespace tidelock::nopaxos {
+namespace {
+
+constexpr Duration kWeighedFor = 1s;
+
+}  // namespace
 
 void Shortcuts::receive(ReplicaIndex from, const Shortcut& shortcut) {
   if (!leads_ahead(shortcut)) return;
@@ -16,7 +21,7 @@ void Shortcuts::receive(ReplicaIndex from, const Shortcut& shortcut) {
     chosen_.reset();
   }
   if (!chosen_) {
-    if (context_.now() - weighed_at_ < context_.timing().outage) return;
+    if (context_.now() - weighed_at_ < kWeighedFor) return;
     const std::uint64_t done = std::max(weighed_bytes_, left) - left;
     weighed_at_ = context_.now();
     weighed_bytes_ = left;

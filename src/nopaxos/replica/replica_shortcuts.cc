@@ -10,12 +10,14 @@
 namespace tidelock::nopaxos {
 namespace {
 
-constexpr int kOutagesUntilStranded = 2;
+constexpr Duration kStrandedAfter = 3s;
 
 }  // namespace
 
-// A replica that has come back catches up before it votes.
 void Replica::on_shortcut(ReplicaIndex from, const Shortcut& shortcut) {
+  const Mark base = shortcut.base.mark;
+  if (log_store_.log().holds(base)) log_store_.advance_sync_point(base.slot);
+  // A replica that has come back catches up before it votes.
   if (has_kept_up_ && from == log_store_.view().leader) shortcuts_.receive(from, shortcut);
 }
 
@@ -35,13 +37,15 @@ void Replica::fill_hole() {
   if (hopes) hoped_at_ = context_.now();
   if (!log_store_.has_hole() || fetch_ || entering_) return;
   log_fetch_.reset();
-  const Slot last = log_store_.log().trimmed();
+  const Log& log = log_store_.log();
+  // A peer may have the skipped entries, and not know that they are committed.
+  context_.broadcast(Shortcut{log.base(), log.config_at(log.trimmed()).number});
+  const Slot last = log.trimmed();
   fetch_snapshot(origin(), birth(), last, last + context_.settings.fetch_window);
 }
 
 bool Replica::is_stranded() const {
-  return context_.now() - hoped_at_ > kOutagesUntilStranded * context_.timing().outage &&
-         log_store_.has_hole();
+  return log_store_.has_hole() && context_.now() - hoped_at_ > kStrandedAfter;
 }
 
 }  // namespace tidelock::nopaxos

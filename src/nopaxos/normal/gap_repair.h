@@ -6,6 +6,8 @@
 
 #include "base/spare_buffers.h"
 #include "nopaxos/asks.h"
+#include "nopaxos/fetcher.h"
+#include "nopaxos/normal/relay.h"
 #include "nopaxos/state/context.h"
 #include "nopaxos/state/log.h"
 
@@ -18,6 +20,7 @@ class GapRepair {
   GapRepair(Context& context, const Log& log);
 
   void add(Node from, const Stamp& stamp);
+  void receive(const RelayPlan& plan);
   // The session is known to have stamped every slot up to `slot`.
   void note_stamped(SessionNumber session, Slot slot);
 
@@ -42,25 +45,37 @@ class GapRepair {
 
   // What has been heard of one session's stamps.
   struct Stamps {
-    explicit Stamps(const Settings& settings) : asks(settings) {}
+    explicit Stamps(const Settings& settings) : asks(settings), bulk(settings) {}
     void start_over(SessionNumber number);
     Bytes remove(Buffer::iterator stamp);
 
     SessionNumber session;
-    Slot horizon;
+    Slot horizon;  // What is missing up to here is a gap.
+    // Stamps up to here may still be on their way through a relay, which has been silent since
+    // then.
+    Slot announced;
+    Instant awaited_since;
     Buffer buffer;
     std::size_t bytes = 0;
     Asks asks;
+    Fetcher bulk;  // In place of `asks`, for a follower that lacks old stamps or a long run.
+    std::optional<Node> donor;  // Whom `bulk` asks first.
   };
 
   // Null if that session's stamps are not kept.
   [[nodiscard]] const Stamps* find(SessionNumber session) const;
   [[nodiscard]] Stamps* find(SessionNumber session);
+  [[nodiscard]] Stamps* keep(SessionNumber session);  // Likewise, but it may begin to keep them.
+  [[nodiscard]] bool lacks_a_bulk(const Stamps& stamps) const;
+  // Returns whether `bulk` had asked for it. If `asks` had too, it may be the answer to that.
+  bool note_bulk(Stamps& stamps, Node from, const Stamp& stamp, bool asked_before);
+  void fetch_bulk(Stamps& stamps, ReplicaIndex leader);
   void ask_half_of_the_peers(unsigned turn, ReplicaIndex leader, const Message& request) const;
   [[nodiscard]] bool is_recent(const Stamps& stamps, Slot slot) const;
 
   Context& context_;
   const Log& log_;
+  Relay relay_{context_};
   Stamps latest_;  // Of the highest session that has stamped. Only a committed session can have.
   // Of the log's session, if that is lower. The log may never get to the other, which can be of
   // another set of disks.
@@ -68,7 +83,8 @@ class GapRepair {
   SpareBuffers<Bytes> spares_;
   bool snapshot_expected_ = false;
   std::size_t max_bytes_ = context_.settings.max_buffered_bytes;  // For each session.
-  std::optional<ReplicaIndex> helper_;  // The peer that last gave an old stamp. It is asked first.
+  std::optional<ReplicaIndex>
+      helper_;  // The peer that gives the old stamps, until it falls silent.
 };
 
 }  // namespace tidelock::nopaxos

@@ -9,6 +9,9 @@
 
 **Cause,** from reading the code. `Follower::extend_log` bounds only the entries that the group has not saved, and the leader keeps moving that point. Only durable entries leave memory. So the backlog can reach the journal's bound: 1.25 GiB, or about 9 GB for ten million leases. All of it then goes into one write, and votes wait behind that write.
 
-## Still open
+## Fix
 
-What is appended but not durable needs a bound, in bytes and in time to write, on every path that appends. So does each write. Beyond the bound, a snapshot may be cheaper. No fix has been tried. `Backlog.AFollowerWhoseDiskHangs…` shows the memory, and is expected to fail. No test shows the outage yet: a slow disk in the simulator adds the same time to a write of any size.
+A follower appends nothing while the committed entries that it has yet to write would take over half a second, and no write takes more of them than that.
+A needed follower that is further behind skips to the leader's sync point, votes, and fetches a snapshot meanwhile. [The design](../slow-followers.md) has the argument, the figures, and the cases that still wait for the disk.
+
+**Tests.** `Backlog.AFollowerWhoseDiskHangs…` was expected to fail, and passes. `Shortcut.*` show the outage and the faults after it. The simulator's disks can now be limited in bytes a second, and its trial `slow followers` draws them. The bench has `slow-follower.toml`.

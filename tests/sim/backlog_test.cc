@@ -26,7 +26,7 @@ TEST(Backlog, AFollowerWhoseDiskHangsKeepsLittleOfTheLogInMemory) {
   }
   cluster.run_for(1s);
   ASSERT_LT(entries_in_memory(cluster.follower(0)), kWrites / 2);
-  KNOWN_ISSUE(entries_in_memory(cluster.follower(3)) < kWrites / 2);
+  EXPECT_LT(entries_in_memory(cluster.follower(3)), kWrites / 2);
 }
 
 bool catches_up_over_narrow_links(std::uint64_t bytes_per_second) {

@@ -7,7 +7,7 @@
 
 namespace tidelock::nopaxos {
 
-// How many bytes of log the disk writes in about a second, judging by its last write. The time that
+// How many bytes of log the disk writes in half a second, judging by its last write. The time that
 // any write takes, however small, comes on top: smaller writes would only make such a disk slower.
 class WriteBudget {
  public:
@@ -24,7 +24,7 @@ class WriteBudget {
   [[nodiscard]] std::uint64_t most() const { return most_; }
 
  private:
-  static constexpr Duration kWritingTime = 1s;
+  static constexpr Duration kWritingTime = 500ms;
 
   std::uint64_t least_;
   std::uint64_t most_;

@@ -1,0 +1,69 @@
+# A slow follower that becomes needed
+
+**Problem.** A follower whose disk is slower than the log kept all that it had not written in memory, and had to write it before its next vote.
+An independent test measured [an outage of 40 s, and 7.5 GB against 3.9](bugs/a-slow-followers-backlog.md). A needed replica that had to write a snapshot first [stopped the service too](bugs/three-slow-seeds.md).
+
+## The limit
+
+A vote is for a whole prefix of the log. So a disk that writes B bytes a second, and is L bytes behind a state of S bytes, needs min(L, S) / B before it has that prefix.
+At the brief's load S is about 128 MiB, which is 25 s at 5 MiB/s. Ten million leases need 200 s. **No bound on the backlog changes that,** since the group logs those bytes whether or not this follower keeps them.
+If the follower may vote without the prefix, the limit is the writes of a view change: four, of a page each.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Slow the group to the slowest disk | No. One slow disk must go unnoticed. |
+| **Stop appending beyond a bound** | Built. It bounds the memory and each write, and makes the follower an ordinary laggard. Alone it leaves min(L, S) / B. |
+| Keep executing, stop writing, and rejoin by a snapshot of its own | Rejected by reasoning. The log outgrows its bound during a large snapshot, so such a replica never rejoins, even once its disk is well. It does nothing for a replica that has no state. |
+| Skip whenever it is behind | No. It would nearly always have a hole, and its vote would stand in for a whole disk that is there. |
+| **Skip only when nothing is being committed** | Built. |
+| Skip only to a slot that three disks without holes have | It would need a second sync point in each sync and each reply, and a new leader would not know it. It buys only liveness with two holes, which a restart gives too. |
+
+## The bound
+
+`WriteBudget` is what the disk wrote in half a second at its last write, between 256 KiB and `resident_log_bytes`. Only **committed** entries count against it. If the group waits for this disk there are none, so a needed disk and a leader are never held back, and the sequencer's window bounds the rest.
+Beyond the budget a follower takes no stamps, adopts nothing and pulls no log, and it buffers at most `resident_log_bytes` of stamps.
+
+A write takes at most the budget, and carries any new promise. That leaves the disk as it might have been earlier, with a higher promise. A write that installs a view, changes the trust or cuts the log is still whole, since it is true only of the whole log.
+
+## The shortcut
+
+1. A leader whose sync point stands still offers each laggard the prefix before it, in a `Shortcut`.
+2. The laggard watches for 1 s. If the offer has not moved, and more is left to write than it wrote in that second, it begins its log there.
+3. It adopts the rest, votes, and fetches a snapshot that reaches the hole. Until then it executes nothing, does not stand for election, and is not counted as caught up, so no change of members relies on it.
+
+### Why it is safe
+
+- **Every committed entry is on three disks.** The skipped ones were committed without this disk. The later ones are on it, and it deletes nothing until a snapshot covers it.
+- **While it runs,** its log is what a fetched snapshot would have left, so elections need no new case. It keeps any entries after the base, since they may be part of its view's starting log.
+- **After a crash** the hole is damage, for which [a repair](repairing-holes.md) exists: the disk is lost until peers have given it what its last digest proves. A majority that includes it has one of the hole's three disks. No format changed.
+- **The same faults lose data as before.** The entries after a hole are useless only if the hole's three disks are lost, which has lost committed writes already. More is lost then: also the writes that were answered since the skip.
+- Only a verified disk skips, and only if this process has kept up before. So a node that comes back still catches up before it votes (B14).
+
+### What it costs
+
+- A crash before the snapshot is written costs the disk its trust, until a repair or a serving group gives it back. A needed replica then takes min(L, S) / B, as before.
+- The service goes on at that disk's speed, which the snapshot shares.
+- One message, at cluster version 5.
+
+## Each change's gain
+
+FIGURES
+
+## Wrong guesses
+
+- We began with the review's rule, "write a snapshot instead if it is smaller". The arithmetic above ended that.
+- The first budget counted the write under way, and took a write's whole time for bandwidth. A disk that takes 600 ms for any write then never caught up. The time of a small write now comes on top.
+- A hole that began inside a segment would have looked like damage again after the disk had been admitted. So it begins a segment, which recovery can set aside whole.
+- The first sweep found a standstill. A replica with a full WAL skipped, and then could neither append nor take a snapshot, and the only donor was a leader that waited for its vote. A full WAL no longer skips, a leader begins a snapshot when it is asked for one, and a replica that can neither vote nor find a donor for 3 s starts anew, into the repair.
+- Most late seeds of that sweep needed no shortcut. The follower had the log already, and waited for a snapshot that it had begun to fetch. A fetch now holds up the log only while the leader lacks what follows it.
+- Peers that return can have the skipped entries without knowing that they are committed, and then give no snapshot of them. So the replica with the hole passes the `Shortcut` on.
+
+## What still waits for the disk
+
+- A replica that has restarted since it last kept up, or is not verified. That is B14.
+- A cluster that has not been finalized to version 5.
+- A full WAL, damaged files, or a change of the configuration among the skipped entries.
+- A leader that has trimmed its last committed entry, which takes a `log_tail_bytes` below one entry.
+- The uncommitted entries, up to the sequencer's window, and one write that is under way.

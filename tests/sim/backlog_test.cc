@@ -1,6 +1,5 @@
 // Followers that fall behind, because their disks hang or their links are narrow.
 #include "sim/story.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {

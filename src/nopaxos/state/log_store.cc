@@ -242,10 +242,10 @@ bool LogStore::sheds_version_1() const {
 
 void LogStore::rewind(Slot keep) {
   check(keep >= sync_point(), "a saved entry never changes");
+  must_write_ = must_write_ || keep < written_;
   written_ = std::min(written_, keep);
   durable_.end = std::min(durable_.end, keep);
   for (Write& write : in_flight_) write.end = std::min(write.end, keep);
-  must_write_ = true;
 }
 
 Slot LogStore::last_damaged() const {

@@ -128,7 +128,8 @@ enum class Action : std::uint8_t {
   kStarve,
 };
 inline constexpr std::array<std::string_view, 11> kActionNames{
-    "kill", "stop", "pause", "isolate", "deafen", "cut", "slow-disk", "throttle-disk", "wipe", "rollback", "starve"};
+    "kill",      "stop",          "pause", "isolate",  "deafen", "cut",
+    "slow-disk", "throttle-disk", "wipe",  "rollback", "starve"};
 
 struct Fault {
   Duration at{};

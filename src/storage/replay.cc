@@ -113,7 +113,10 @@ class Replayer {
                     bool newest) {
     const auto& [file, header] = segment;
     if (!contents || follows_hole(*contents)) {
-      replay_.damage = contents ? fmt::format("the replica stopped before it had a snapshot of the slots that it skipped before {}", file)
+      replay_.damage = contents ? fmt::format(
+                                      "the replica stopped before it had a snapshot of the slots "
+                                      "that it skipped before {}",
+                                      file)
                                 : fmt::format("{} cannot be read", file);
       replay_.abandoned.push_back(file);
       return;

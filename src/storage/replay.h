@@ -29,8 +29,8 @@ struct Replay {
 
 // Committed entries are archived, but for the newest `resident_bytes`, if that is given. Skipped
 // slots count as damage, unless the latest `snapshot` reaches their end.
-[[nodiscard]] Replay replay_wal(Disk& disk, const Shelf<SegmentHeader>& shelf, nopaxos::Slot snapshot,
-                                const std::optional<Marker>& marker,
+[[nodiscard]] Replay replay_wal(Disk& disk, const Shelf<SegmentHeader>& shelf,
+                                nopaxos::Slot snapshot, const std::optional<Marker>& marker,
                                 std::optional<std::uint64_t> resident_bytes);
 
 }  // namespace tidelock::storage

@@ -34,11 +34,13 @@ class Shortcut : public testing::Test {
     followers[0]->crash();
     followers[1]->crash();
     hold("after");
-    for (ReplicaHost* each : std::span(followers).last(count)) ASSERT_TRUE(each->replica().has_hole());
+    for (ReplicaHost* each : std::span(followers).last(count))
+      ASSERT_TRUE(each->replica().has_hole());
   }
 
   CallPtr write(const std::string& name) {
-    return cluster->await(client->acquire(name, {.ttl = 1h, .value = Bytes(leases::kMaxValue, 'v')}));
+    return cluster->await(
+        client->acquire(name, {.ttl = 1h, .value = Bytes(leases::kMaxValue, 'v')}));
   }
   void hold(const std::string& name) { held.push_back(write(name)); }
   void expect_every_lease() {

@@ -14,7 +14,8 @@ constexpr std::uint64_t kEvictionsPerResidentLog = 256;
 }  // namespace
 
 LogStore::LogStore(Wal& wal, const Prefix& snapshot, Recovered recovered,
-                   const ClusterConfig& config, LogArchive* archive, std::uint64_t least_backlog_bytes)
+                   const ClusterConfig& config, LogArchive* archive,
+                   std::uint64_t least_backlog_bytes)
     : wal_(wal),
       log_(snapshot, config),
       hard_state_(recovered.hard_state),
@@ -105,7 +106,8 @@ bool LogStore::is_backlogged() const {
 // Only a disk that has forgotten nothing skips. It must have the configuration already, so that its
 // files name the release that can read them.
 bool LogStore::may_skip_to(Slot base, ConfigNumber config) const {
-  if (hard_state_.counts_as() != Trust::kVerified || is_damaged() || wal_space().full()) return false;
+  if (hard_state_.counts_as() != Trust::kVerified || is_damaged() || wal_space().full())
+    return false;
   if (base <= std::max(written_, log_.trimmed())) return false;
   const ClusterConfig& own = log_.config_at(std::clamp(durable_.end, log_.trimmed(), sync_point()));
   return own.number == config && own.version >= kVersion5;

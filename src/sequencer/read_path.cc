@@ -263,12 +263,14 @@ void ReadPath::ask_to_confirm(const Pace& pace, Agenda& agenda) {
         quick_disks ? first.began_at + 2 * commit_tracker_.usual_time_to_commit() : committed_at_;
     if (!agenda.reached(std::max(asked_at_, votes_at) + worth)) return;
   }
-  network_.multicast(ConfirmRequest{session_, clock_});
+  ask_all_to_confirm();
   asked_clock_ = clock_;
   asked_at_ = agenda.now();
   asks_ = again ? asks_ + 1 : 1;
   agenda.continue_by(asked_at_ + timeout(asks_));
 }
+
+void ReadPath::ask_all_to_confirm() { network_.multicast(ConfirmRequest{session_, clock_}); }
 
 // The log's path has the failure detector behind it, so a lasting fault is found and mended there.
 void ReadPath::log_all(Events& events) {

@@ -40,6 +40,8 @@ class ReadPath {
   void deliver(Instant now, Events& events);
   // Call it at the end of every turn, since it must know each clock that a replica may echo.
   void advance(const Pace& pace, Agenda& agenda, Events& events);
+  // Each replica that may vote echoes the time of the last advance(), without waiting for its disk.
+  void ask_all_to_confirm();
 
   // No client has sent a request for some seconds. So no live waiter is in any wait queue.
   [[nodiscard]] bool idle() const { return idle_; }

@@ -50,16 +50,11 @@ TEST_P(AtThePeak, EveryBoundHolds) {
         << report.figures;
     if (report.beyond_outages >= latest.beyond_outages) latest = report;
   }
-  // The start of this burst shows a known issue, at about half of the seeds.
-  const bool met_known_issue = scenario.name == "burst-3" && !latest.keeps_p8a();
-  if (met_known_issue) {
-    EXPECT_LE(latest.beyond_outages, 1s) << latest.figures;
-  } else if (kTroubles.contains(scenario.name)) {
+  if (kTroubles.contains(scenario.name)) {
     EXPECT_LE(latest.beyond_outages, kLateInTrouble) << latest.figures;
   } else if (!kWaitersCutOff.contains(scenario.name)) {
     EXPECT_TRUE(latest.keeps_p8a()) << latest.figures;
   }
-  if (met_known_issue && !HasFailure()) GTEST_SKIP() << "failed as expected, a known issue";
 }
 
 std::string name_of(const testing::TestParamInfo<std::size_t>& test) {

@@ -21,6 +21,17 @@ class CommittedSlots : public testing::Test, Network, Courier {
     }
   }
 
+  // Answers the slots so far, and then commits one more, which takes `time`.
+  std::uint64_t commit_another(Duration time) {
+    const Slot slot = commit_tracker_.stamped().next();
+    for (std::uint64_t earlier = 1; earlier < slot.value; ++earlier) results_come(earlier);
+    commit_tracker_.open({1}, now_ - time);
+    for (const ReplicaIndex replica : {0, 1, 2}) {
+      commit_tracker_.receive(replica, Votes{kView, {}, slot, {Digest{}}}, now_);
+    }
+    return slot.value;
+  }
+
   void results_come(std::uint64_t slot) {
     commit_tracker_.receive(Results{kView, {}, Slot{slot}}, now_);
   }
@@ -79,6 +90,13 @@ TEST_F(CommittedSlots, ALeaderThatIsWorkingThroughThemIsLeftInPeace) {
 TEST_F(CommittedSlots, ALeaderThatFallsSilentIsAskedForAllThatIsMissing) {
   results_come(1);
   EXPECT_THAT(asked_after(1ms), ElementsAre(2, 3, 4));
+}
+
+TEST_F(CommittedSlots, ADistantLeaderMayPauseForAsLongAsACommitTakes) {
+  std::uint64_t last = 0;
+  for (int i = 0; i < 100; ++i) last = commit_another(4ms);
+  EXPECT_THAT(asked_after(3ms), IsEmpty());
+  EXPECT_THAT(asked_after(2ms), ElementsAre(last));
 }
 
 TEST_F(CommittedSlots, ResultsThatWerePassedOverAreAskedForAtOnce) {

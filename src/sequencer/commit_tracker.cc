@@ -106,7 +106,7 @@ void CommitTracker::ask(Network& network, Agenda& agenda, Events& events) {
   // The leader sends results in order, and before its vote unless it is behind. While they keep
   // coming it is behind, and asking for more would only add to its work. They come in rounds, as
   // the stamps did, so a pause that is shorter than a commit shows no loss.
-  const Duration pause = std::max(longest_turn_, time_to_commit_);
+  const Duration pause = std::max(longest_turn_, round_trip());
   if (committed_ > answered_ && agenda.reached(executed_at_ + pause)) expected_ = committed_;
   const Slot overdue{std::max(expected_.value, lead(executed_, Slot{1}))};
   const auto have = [&](std::uint64_t slot) { return at({slot}).has_results(); };

@@ -52,6 +52,8 @@ class CommitTracker {
   [[nodiscard]] const RequestCounts& answered_requests() const { return answered_requests_; }
   [[nodiscard]] std::size_t open_slots() const { return slots_.size(); }
   [[nodiscard]] Duration usual_time_to_commit() const { return time_to_commit_; }
+  // To the replicas, with the link's queue. A longer time to commit is mostly the disks'.
+  [[nodiscard]] Duration round_trip() const { return std::min<Duration>(time_to_commit_, 20ms); }
   [[nodiscard]] Duration last_time_to_commit() const { return last_time_to_commit_; }
   // For disks or for execution. A renewal counts from its stamp, so that wait costs it no lease.
   [[nodiscard]] bool stamps_wait_long(Instant now) const;

@@ -19,7 +19,9 @@ constexpr Duration kLongestQueue = 40ms;  // The Window allows no more.
 constexpr int kSlownessOfGrowth = 256;
 
 constexpr std::uint64_t kFewestSlots = 4;
-constexpr Duration kProbeInterval = 1ms;
+
+constexpr std::uint64_t kStampsPerProbe = 16;  // At least.
+constexpr std::uint64_t kProbesPerWindow = 8;
 constexpr int kProbesPerWait = 4;
 
 }  // namespace
@@ -68,17 +70,18 @@ void LinkWindow::advance(Instant now) {
   slots_ = least_ + static_cast<std::uint64_t>(per_period_ * periods);
 }
 
-// Only a window that is filling needs probes. The longer one is out, the rarer they get.
+// A probe and its echoes cost as many datagrams as two stamps, so most need many stamps before
+// them. The others make up for lost ones, and get rarer while none comes back.
 bool LinkWindow::begin_probe(Agenda& agenda) {
-  const Instant now = agenda.now();
   if (!is_filling()) return false;
-  if (!probes_.empty()) {
-    const Instant last = probes_.back().sent_at;
-    const Duration waited = last - probes_.front().sent_at;
-    if (!agenda.reached(last + std::max(kProbeInterval, waited / kProbesPerWait))) return false;
+  if (lead(stamped_, last_probe_.behind) < std::max(slots_ / kProbesPerWindow, kStampsPerProbe)) {
+    if (has_room()) return false;
+    const Duration waited = probes_.empty() ? 0ns : last_probe_.sent_at - probes_.front().sent_at;
+    const Duration wait = std::max(kLeastQueue + shortest_commit_, waited / kProbesPerWait);
+    if (!agenda.reached(last_probe_.sent_at + wait)) return false;
   }
-  probes_.push_back({now, stamped_});
-  agenda.continue_by(now + kProbeInterval);
+  probes_.push_back(last_probe_ = {agenda.now(), stamped_});
+  agenda.continue_by(agenda.now() + kLeastQueue);
   return true;
 }
 

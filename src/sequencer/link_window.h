@@ -49,6 +49,7 @@ class LinkWindow {
   Slot stamped_;
   Slot passed_;               // Up to here they have left the link, or were dropped.
   std::deque<Probe> probes_;  // Behind later stamps than that.
+  Probe last_probe_;
   Duration shortest_commit_ = Duration::max();
   Instant dropped_at_ = Instant::min();
 

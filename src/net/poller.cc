@@ -1,6 +1,5 @@
 #include "net/poller.h"
 
-#include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
@@ -8,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/check.h"
 #include "base/cores.h"
 #include "net/clock.h"
 #include "net/faults.h"
@@ -62,7 +62,18 @@ void Poller::watch(int fd, std::uint64_t token) {
   require(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event), "watch a descriptor");
 }
 
+void Poller::watch_busy(int fd, std::uint64_t token) {
+  check_lt(polled_.size(), kMaxReady, "a poller has few busy sockets");
+  polled_.push_back({.fd = fd, .events = POLLIN});
+  tokens_.push_back(token);
+}
+
 void Poller::forget(int fd) {
+  if (const auto busy = std::ranges::find(polled_, fd, &pollfd::fd); busy != polled_.end()) {
+    tokens_.erase(tokens_.begin() + (busy - polled_.begin()));
+    polled_.erase(busy);
+    return;
+  }
   require(::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr), "stop watching a descriptor");
 }
 
@@ -96,22 +107,41 @@ std::span<const Ready> Poller::spin(Instant began, Instant until) {
 
 std::span<const Ready> Poller::poll(Duration timeout) {
   sharpen_timers();
+  timeout = std::clamp(timeout, 0ns, kLongestWait);
+  return {ready_.data(),
+          polled_.size() > 1 ? poll_with_busy(timeout) : poll_others(timeout, kMaxReady)};
+}
+
+std::size_t Poller::poll_with_busy(Duration timeout) {
+  const timespec time = timespec_of(timeout);
+  if (::ppoll(polled_.data(), polled_.size(), &time, nullptr) <= 0) return 0;
+  const std::size_t room = kMaxReady - (polled_.size() - 1);
+  std::size_t count = polled_.front().revents != 0 ? poll_others(0ns, room) : 0;
+  for (std::size_t i = 1; i < polled_.size(); ++i) {
+    const auto events = polled_[i].revents;
+    if (events != 0) ready_[count++] = {.token = tokens_[i], .error = (events & POLLERR) != 0};
+  }
+  return count;
+}
+
+std::size_t Poller::poll_others(Duration timeout, std::size_t room) {
   const std::size_t count =
-      std::max(0, wait_on(epoll_.get(), events_, std::clamp(timeout, 0ns, kLongestWait)));
+      std::max(0, wait_on(epoll_.get(), std::span(events_).first(room), timeout));
   for (std::size_t i = 0; i < count; ++i) {
     ready_[i] = {.token = events_[i].data.u64, .error = (events_[i].events & EPOLLERR) != 0};
   }
-  return {ready_.data(), count};
+  return count;
 }
 
 std::span<const Ready> Poller::wait_until(Instant deadline) { return wait_for(deadline - now()); }
 
-void Poller::doze_until(Instant deadline, const Waker& waker) const {
+void Poller::doze_until(Instant deadline, int fd) const {
   if (policy_.requests_are_rare()) return;
-  const Duration timeout = deadline - now();
+  const Instant began = now();
+  const Duration timeout = std::max(deadline, began) - began;
   if (timeout < kShortestDoze) return;
   const timespec time = timespec_of(timeout);
-  pollfd woken{.fd = waker.fd(), .events = POLLIN};
+  pollfd woken{.fd = fd, .events = POLLIN};
   ::ppoll(&woken, 1, &time, nullptr);
 }
 

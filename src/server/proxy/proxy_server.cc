@@ -2,6 +2,7 @@
 // proxies, on the same machine or on others.
 #include "net/clock.h"
 #include "server/frontend/client_port.h"
+#include "server/frontend/patience.h"
 #include "server/old_cluster_check.h"
 #include "server/peer_port.h"
 #include "server/process/change_log.h"
@@ -20,13 +21,13 @@ class ProxyServer final : PeerPort::Listener {
                  [this](std::uint8_t sequencer, const nopaxos::Upstream& message) {
                    peers_.send(nopaxos::sequencer_node(sequencer), message);
                  }) {
-    poller_.watch(clients_.fd());
+    poller_.watch_busy(clients_.fd());
     log::info("listening", {{"address", setup.client_address.text()}});
   }
 
   void run() {
     for (Instant next = net::now();;) {
-      poller_.wait_until(std::min({next, peers_.deadline(), clients_.deadline()}));
+      wait_until(std::min({next, peers_.deadline(), clients_.deadline()}));
       peers_.drain(*this);
       // A retirement does not wait for a proxy that is neither listed nor heard at the time.
       clients_.set_oldest_key(peers_.oldest_key());
@@ -45,6 +46,15 @@ class ProxyServer final : PeerPort::Listener {
   }
 
  private:
+  // An answer from another process takes too long to be worth spinning for.
+  void wait_until(Instant deadline) {
+    const Instant called_at = clients_.frontend().last_call_at();
+    if (std::exchange(called_at_, called_at) != called_at) poller_.expect(called_at);
+    poller_.expect_nothing();
+    poller_.doze_until(std::min(deadline, called_at + patience_), poller_.fd());
+    poller_.wait_until(deadline);
+  }
+
   [[nodiscard]] bool has_drained(Instant now) {
     const frontend::Frontend& frontend = clients_.frontend();
     const bool quiet = frontend.last_call_at() < now - setup_.config.protocol.frontend_timeout();
@@ -56,6 +66,8 @@ class ProxyServer final : PeerPort::Listener {
     const auto* downstream = std::get_if<nopaxos::Downstream>(&message);
     if (downstream == nullptr || from.role != nopaxos::Role::kSequencer) return;
     if (refuses_version_1(now)) return;
+    const auto* reply = std::get_if<nopaxos::HeartbeatReply>(&downstream->body);
+    if (reply != nullptr && reply->stamping) patience_ = patience_for(reply->linger);
     clients_.from_sequencer(from.index, *downstream, now);
   }
 
@@ -85,6 +97,8 @@ class ProxyServer final : PeerPort::Listener {
   net::Poller poller_;
   PeerPort peers_;
   ClientPort clients_;
+  Instant called_at_ = Instant::min();  // As of the last wait.
+  Duration patience_{};
   RateLimit refusals_;
   ChangeLog log_;
   Departure departure_;

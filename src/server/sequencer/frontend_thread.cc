@@ -41,7 +41,7 @@ void FrontendThread::follow_assignments() {
     if (frontend.is_assigned_to(number_) == (known != ours_.end())) continue;
     if (known == ours_.end()) {
       ours_.push_back(number);
-      poller_.watch(frontend.fd(), number);
+      poller_.watch_busy(frontend.fd(), number);
     } else {
       ours_.erase(known);
       poller_.forget(frontend.fd());
@@ -58,9 +58,13 @@ FrontendThread::Set FrontendThread::wait() {
     deadline = std::min(deadline, frontends_[number].deadline());
     has_letters |= frontends_[number].downstream().has_letters();
   }
-  if (has_letters) bell_.stop_listening();
+  if (has_letters) {
+    bell_.stop_listening();
+    deadline = {};
+  }
+  poller_.doze_until(std::min(deadline, doze_until_), bell_.waker().fd());
   Set readable;
-  for (const net::Ready ready : poller_.wait_until(has_letters ? Instant{} : deadline)) {
+  for (const net::Ready ready : poller_.wait_until(deadline)) {
     ready.token == kBellToken ? bell_.waker().clear() : void(readable.set(ready.token));
   }
   bell_.stop_listening();
@@ -83,8 +87,11 @@ void FrontendThread::serve(const Set& readable) {
     has_open_calls |= hosted.has_open_calls();
     stamps |= hosted.is_beside_sequencer();
   }
+  const Duration patience = patience_.load(std::memory_order_relaxed);
+  if (has_new_calls) doze_until_ = began + patience;
   // Clients come to a standby when the sequencer is slow, perhaps for lack of these very cores.
-  poller_.set_idling(stamps ? net::Poller::Idling::kSpinWhenBusy : net::Poller::Idling::kSleep);
+  const bool spins = stamps && patience == 0ns;
+  poller_.set_idling(spins ? net::Poller::Idling::kSpinWhenBusy : net::Poller::Idling::kSleep);
   if (has_new_calls) poller_.expect(began);
   if (!has_open_calls) poller_.expect_nothing();
 }

@@ -28,18 +28,22 @@ void AnswerCache::add(const Call& call, const Reply& reply, Instant now) {
   const std::uint64_t proof_at = shares ? last->proof_at : store(reply.proof);
   const std::size_t place = place_of(++added_);
   if (place == entries_.size()) entries_.emplace_back();
-  entries_[place] = {.key = call.key,
-                     .replied_at = now,
-                     .proof_at = proof_at,
-                     .answer_at = store(reply.answer),
-                     .certificate = reply.certificate,
-                     .earlier = std::exchange(chains_[chain_of(call.key)], added_),
-                     .cost = call.cost,
-                     .proof_size = static_cast<std::uint16_t>(reply.proof.size()),
-                     .answer_size = static_cast<std::uint16_t>(reply.answer.size())};
+  // Field by field: a copy of a whole new entry would wait until every earlier store had ended.
+  Entry& entry = entries_[place];
+  entry.key = call.key;
+  entry.replied_at = now;
+  entry.proof_at = proof_at;
+  entry.answer_at = store(reply.answer);
+  entry.certificate = reply.certificate;
+  entry.earlier = std::exchange(chains_[chain_of(call.key)], added_);
+  entry.cost = call.cost;
+  entry.proof_size = static_cast<std::uint16_t>(reply.proof.size());
+  entry.answer_size = static_cast<std::uint16_t>(reply.answer.size());
   constexpr std::size_t kAhead = 8;
-  prefetch_line(entries_.data(), place_of(added_ + kAhead) * sizeof(Entry));
-  prefetch_line(bytes_.data(), (bytes_end_ + kAhead * kCacheLine) & (capacity_ - 1));
+  for (const std::size_t line : {0, 1}) {
+    prefetch_line(entries_.data(), place_of(added_ + kAhead) * sizeof(Entry) + line * kCacheLine);
+    prefetch_line(bytes_.data(), (bytes_end_ + (kAhead + line) * kCacheLine) & (capacity_ - 1));
+  }
 }
 
 std::uint64_t AnswerCache::store(ByteView bytes) {

@@ -14,14 +14,11 @@ Call& CallTable::add(const CallKey& key) {
   call.key = key;
   call.encoded.clear();
   call.replied_at = Instant::min();
+  // A call's row must have come before its buffer can be asked for.
+  constexpr std::size_t kAhead = 4;
+  prefetch_row(calls_.upcoming(2 * kAhead));
+  if (const Call* soon = calls_.upcoming(kAhead)) prefetch_bytes(soon->encoded.data(), kCacheLine);
   return call;
-}
-
-void CallTable::prefetch_to_add(Prefetch step, std::size_t count) const {
-  for (const Call* call : calls_.next_free(count)) {
-    step == Prefetch::kIndex ? prefetch_row(call)
-                             : prefetch_bytes(call->encoded.data(), kCacheLine);
-  }
 }
 
 void CallTable::forget(Call& call) {

@@ -18,7 +18,6 @@ class CallTable {
   void forget(Call& call);
 
   void prefetch(Prefetch step, const CallKey& key) const { calls_.prefetch(step, hash_of(key)); }
-  void prefetch_to_add(Prefetch step, std::size_t count) const;
 
  private:
   [[nodiscard]] std::uint32_t hash_of(const CallKey& key) const {

@@ -86,7 +86,10 @@ void Replies::defer(const CallKey& key, const Arrival& arrival, Deferral::Reason
 }
 
 Replies::Buffer& Replies::buffer_for(ConnectionId connection, std::size_t room) {
-  Buffer& buffer = buffers_[connection.high % buffers_.size()];
+  Buffer& first = buffers_[connection.high % buffers_.size()];
+  Buffer& second = buffers_[(connection.high ^ 1) % buffers_.size()];
+  const bool is_taken = first.connection != connection && !first.messages.empty();
+  Buffer& buffer = is_taken || second.connection == connection ? second : first;
   if (buffer.messages.empty()) used_.push_back(&buffer);
   const bool fits = kMaxHeader + buffer.messages.size() + room <= wire::kFullMessage;
   if (buffer.connection != connection || !fits) send(buffer);

@@ -66,7 +66,8 @@ class Replies {
   Bytes proof_;  // An encoded Members, and then a Certified.
   std::size_t members_size_ = 0;
   std::uint64_t certificates_ = 0;
-  std::array<Buffer, 256> buffers_;  // By connection. A collision sends the earlier datagram.
+  // A connection has one of two. If both are taken, an earlier datagram is sent.
+  std::array<Buffer, 256> buffers_;
   std::vector<Buffer*> used_;
   Bytes encoded_, datagram_;  // Kept for their capacity.
 };

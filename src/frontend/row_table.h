@@ -2,10 +2,8 @@
 
 #include <boost/container/deque.hpp>
 
-#include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <utility>
 #include <vector>
 
@@ -62,9 +60,9 @@ class RowTable {
     }
   }
 
-  // The rows that the next `count` calls of add() will return, but for new ones.
-  [[nodiscard]] std::span<Row* const> next_free(std::size_t count) const {
-    return std::span(free_).last(std::min(count, free_.size()));
+  // The row that add() will return after `others` others, or null if that is a new one.
+  [[nodiscard]] const Row* upcoming(std::size_t others) const {
+    return others < free_.size() ? free_[free_.size() - 1 - others] : nullptr;
   }
 
   [[nodiscard]] std::size_t size() const { return rows_.size() - free_.size(); }

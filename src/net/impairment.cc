@@ -74,6 +74,6 @@ Instant Impairment::next_release() const {
   return next;
 }
 
-double Impairment::draw() { return std::uniform_real_distribution<double>()(random_); }
+double Impairment::draw() { return static_cast<double>(random_() >> 11) * 0x1p-53; }
 
 }  // namespace tidelock::net

@@ -138,9 +138,8 @@ std::span<const Ready> Poller::wait_until(Instant deadline) { return wait_for(de
 void Poller::doze_until(Instant deadline, int fd) const {
   if (policy_.requests_are_rare()) return;
   const Instant began = now();
-  const Duration timeout = std::max(deadline, began) - began;
-  if (timeout < kShortestDoze) return;
-  const timespec time = timespec_of(timeout);
+  if (deadline < began + kShortestDoze) return;
+  const timespec time = timespec_of(deadline - began);
   pollfd woken{.fd = fd, .events = POLLIN};
   ::ppoll(&woken, 1, &time, nullptr);
 }

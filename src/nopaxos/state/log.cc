@@ -104,6 +104,7 @@ std::vector<Entry> Log::truncate(Slot keep) {
 }
 
 void Log::evict(Slot slot, LogArchive& archive) {
+  prefetch_after(slot);
   Held& held = entries_.at(lead(slot, trimmed()) - 1);
   if (!std::holds_alternative<Stamped>(held.logged->entry)) return;
   spares_.take_back(std::move(held.logged));
@@ -111,6 +112,7 @@ void Log::evict(Slot slot, LogArchive& archive) {
 }
 
 void Log::trim_one() {
+  prefetch_after(trimmed());
   base_ = entries_.front().prefix;
   spares_.take_back(std::move(entries_.front().logged));
   entries_.pop_front();

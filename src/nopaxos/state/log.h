@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "nopaxos/log_archive.h"
 #include "nopaxos/state/spare_entries.h"
 #include "protocol/wal.h"
@@ -35,6 +36,8 @@ class Log {
   [[nodiscard]] bool holds_version_1_state() const;
 
   [[nodiscard]] const LoggedEntry* find(Slot slot) const;  // Null too if it has been evicted.
+  // For a caller that goes through old entries in order, and has come to `slot`.
+  void prefetch_after(Slot slot) const { prefetch_row(find(slot + kAhead)); }
   // Like find(), but it reads an evicted entry back, and gives null until that has come. The entry
   // lasts until the next call. If the WAL is damaged there, a peer gets null, since a snapshot will
   // serve it too. The executor cannot go on, so it gets an Error.
@@ -58,6 +61,8 @@ class Log {
   void evict(Slot slot, LogArchive& archive);
 
  private:
+  static constexpr std::uint64_t kAhead = 4;
+
   struct Held {
     Prefix prefix;
     std::uint64_t bytes_before = 0;

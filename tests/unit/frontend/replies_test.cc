@@ -137,6 +137,19 @@ TEST_F(Replying, NobodyGetsAnAnswerThatIsMeantForAnother) {
   EXPECT_THAT(heard(ada), ElementsAre("slot 1, answer 1"));
 }
 
+TEST_F(Replying, TwoConnectionsWithOnePlaceStillGetOneDatagramEach) {
+  Client twin = ada;
+  twin.caller.connection.low ^= 1;
+  for (Client* client : {&ada, &twin}) call(*client, 2);
+  EXPECT_EQ(forwarded().size(), 4);
+  for (const std::uint64_t id : {1, 2}) {
+    for (const Client* client : {&ada, &twin}) answer(*client, id, /*slot=*/id);
+  }
+  for (const Client* client : {&ada, &twin}) {
+    EXPECT_THAT(heard(*client), ElementsAre("slot 1, answer 1, slot 2, answer 2"));
+  }
+}
+
 TEST_F(Replying, OnlyTheLatestAnswersAreRemembered) {
   call(ada, 10'000);
   serve();

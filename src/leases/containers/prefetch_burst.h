@@ -14,16 +14,23 @@ namespace tidelock::leases {
 class PrefetchBurst {
  public:
   void add_line(const void* address) {
-    if (count_ == lines_.size()) issue();
+    make_room(1);
     lines_[count_] = address;
     count_ += static_cast<std::size_t>(address != nullptr);  // That would cost a page walk.
+  }
+  void add_known_line(const void* address) {  // It is not null.
+    make_room(1);
+    lines_[count_++] = address;
   }
   // For a row that ends where a cache line does, or null.
   template <class Row>
   void add_row(const Row* row) {
-    for (std::size_t at = 0; row != nullptr && at < sizeof(Row); at += kCacheLine) {
-      add_line(reinterpret_cast<const char*>(row) + at);
-    }
+    constexpr std::size_t kLines = (sizeof(Row) + kCacheLine - 1) / kCacheLine;
+    if (row == nullptr) return;
+    make_room(kLines);
+    for (std::size_t line = 0; line < kLines; ++line)
+      lines_[count_ + line] = reinterpret_cast<const char*>(row) + line * kCacheLine;
+    count_ += kLines;
   }
 
   void issue() {
@@ -31,6 +38,11 @@ class PrefetchBurst {
   }
 
  private:
+  void make_room(std::size_t lines) {
+    if (count_ + lines > lines_.size()) [[unlikely]]
+      issue();
+  }
+
   std::array<const void*, 256> lines_;
   std::size_t count_ = 0;
 };

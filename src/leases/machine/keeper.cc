@@ -47,7 +47,7 @@ void Keeper::fetch(std::span<const SeatVisit> visits, bool checks_names) {
   if (visits.size() <= kSeatsFetchedAlready) {
     for (std::size_t i = 0; i < visits.size(); ++i) {
       const ShortHash hash = claims_.by_token().hash(visits[i].token);
-      found_[i] = {hash, claims_.by_token().guess_present(hash)};
+      found_[i] = {hash, claims_.by_token().guess_by_hash(hash)};
     }
     return;
   }

@@ -49,7 +49,7 @@ void ClaimLookahead::fetch_second_links() {
              [&](const Claim* claim, LaneNumber) { burst_.add_row(waiters_.emplace_back(claim)); });
   each_claim(Need::kDeadline, [&](const Claim* claim, LaneNumber) { burst_.add_line(claim); });
   for (const auto& [operation, table] : keys_.operations)
-    operation->likely_lease = table->by_token().guess_present(operation->hash);
+    operation->likely_lease = table->by_token().guess_by_hash(operation->hash);
   burst_.issue();
   for (const auto& [operation, table] : keys_.operations) {
     const void* const lease = operation->likely_lease;

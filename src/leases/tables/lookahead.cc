@@ -113,14 +113,14 @@ void Lookahead::fetch_rest(std::span<ShortWrite> writes) {
 
 void Lookahead::fetch_second_links(std::span<ShortWrite> writes) {
   for (const auto& [write, hash] : keep_alives_)
-    burst_.add_row(write->likely_group = groups_.by_key().guess_present(hash));
+    burst_.add_row(write->likely_group = groups_.by_key().guess_by_hash(hash));
   for (const ShortHash hash : client_keys_) {
     if (const Client* client = clients_.by_id().guess_by_hash(hash))
       burst_.add_row(client_rows_.emplace_back(client));
   }
   for (ShortWrite& write : writes) {
     if (write.kind != ShortWrite::Kind::kNone)
-      write.likely_client = clients_.by_id().guess_present(write.client_hash);
+      write.likely_client = clients_.by_id().guess_by_hash(write.client_hash);
   }
   claims_.fetch_second_links();
   for (const ShortWrite& write : writes) {

@@ -193,7 +193,7 @@ void Dispatcher::keep_alive(const KeepAlive& request, const Policy& policy, cons
     for (std::size_t i = 0; i < visits_.size(); ++i) {
       if (visited_[i] == lane) sorted.push_back(visits_[i]);
     }
-    give(lane, first, std::has_single_bit(lanes));
+    give(lane, first, (lanes & (lanes - 1)) == 0);
   }
 }
 

@@ -79,8 +79,10 @@ ByteView Lane::run(GcTask task) {
 
 ByteView Lane::take_notices() {
   repeated_.clear();
-  reply_.clear();
-  wire::put(reply_, claims.waiters());
+  const ByteView count(short_reply_.data(),
+                       wire::write_varint(short_reply_.data(), claims.waiters()));
+  if (wait_queues.wakeups().empty()) return count;
+  reply_.assign(count);
   for (const auto& [connection, notice] : wait_queues.wakeups()) {
     wire::put(reply_, SentNotice{connection, wire::encode(notice)});
   }

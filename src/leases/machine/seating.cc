@@ -49,7 +49,7 @@ bool begin_keep_alive(SeatGroup& group, const KeepAlive& request, std::vector<Se
     const std::uint64_t joins = joined[first / kSeatsPerWord];
     const std::uint64_t leases = seats_in(request.leases, first, size);
     const std::uint64_t waiters = seats_in(request.waiters, first, size);
-    if (waiters != 0) named_waiters += std::has_single_bit(waiters) ? 1 : 2;
+    if (waiters != 0) named_waiters += (waiters & (waiters - 1)) == 0 ? 1 : 2;
     for (std::uint64_t left = joins | leases | waiters; left != 0; left &= left - 1) {
       const std::uint64_t bit = left & -left;
       const auto seat = static_cast<Seat>(first + std::countr_zero(left));

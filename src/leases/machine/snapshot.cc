@@ -16,6 +16,7 @@ using leases::save;
 constexpr std::size_t kMaxRecord = 2 * kWideWindow * nopaxos::kMaxOutputBody;
 
 constexpr std::size_t kChangesSkimmed = 4096;  // Before they are forgotten.
+constexpr std::size_t kChangesPerTask = 160;  // About a piece.
 constexpr std::size_t kPiecesPerPause = 32;
 constexpr std::size_t kPiecesInStock = 128;  // The disk takes them in some 25 ms.
 constexpr std::size_t kRowsAtOnce = 32;
@@ -137,10 +138,14 @@ void save(Bytes& out, State& state) {
 
 void save(Bytes& out, const History& history, Revision revision) {
   const ByteView change = history.encoded(revision);
-  wire::put(out, history.is_of_version_1(revision) ? RecordKind::kChange
-                 : is_revoked_end(change)          ? RecordKind::kRevokedEnd
-                 : circumstances_in(change)        ? RecordKind::kExplainedChange
-                                                   : RecordKind::kChangeRecord);
+  // The last field of a RevokedEnd is true. That spares decoding nearly every release.
+  const bool is_revoked = change.ends_with('\1') && is_revoked_end(change);
+  const RecordKind kind = history.is_of_version_1(revision) ? RecordKind::kChange
+                          : is_revoked                      ? RecordKind::kRevokedEnd
+                          : circumstances_in(change)        ? RecordKind::kExplainedChange
+                                                            : RecordKind::kChangeRecord;
+  static_assert(static_cast<unsigned>(RecordKind::kLast) < 0x80, "its varint is one byte");
+  out.push_back(static_cast<char>(kind));
   out.append(change);
 }
 
@@ -248,7 +253,7 @@ bool SnapshotWriter::write(Bytes& out, absl::FunctionRef<void()> pause) {
   }
   const bool done =
       state_.clients.rows().continue_snapshot() && state_.principals.rows().continue_snapshot() &&
-      continue_history() && home_.continue_bounds(kPiece) &&
+      continue_history(out) && home_.continue_bounds(kPiece) &&
       state_.receipts.rows().continue_snapshot() &&
       state_.receipts.forgotten().continue_snapshot() && state_.groups.rows().continue_snapshot() &&
       state_.each_side_table([](auto& side) { return side.rows().continue_snapshot(); }) &&
@@ -260,13 +265,17 @@ bool SnapshotWriter::write(Bytes& out, absl::FunctionRef<void()> pause) {
 bool SnapshotWriter::continue_claims(Bytes& out) {
   Bytes rows;
   has_all_claims_ = home_.continue_rows(rows);
+  return give_encoded(std::move(rows), out) && has_all_claims_;
+}
+
+bool SnapshotWriter::give_encoded(Bytes rows, Bytes& out) {
   if (rows.size() > 2 * kPiece) {
     set_aside(rows);
     return false;
   }
   if (out.empty()) out.swap(rows);  // So this thread never reads them.
   out.append(rows);
-  return has_all_claims_;
+  return true;
 }
 
 bool SnapshotWriter::scan_side_lane(SideLane& lane) {
@@ -311,7 +320,28 @@ void SnapshotWriter::turn_to(LaneNumber lane, Bytes& out) {
   wire::put(out, lane);
 }
 
-bool SnapshotWriter::continue_history() {
+// Another thread encodes all but the newest changes, whose memory later ones may still share.
+bool SnapshotWriter::continue_history(Bytes& out) {
+  const auto can_lend = [this] {
+    return lead(history_.newest(), history_saved_) >= kChangesPerTask + History::kChangesPerChunk;
+  };
+  if (!history_encoder_ && can_lend())
+    history_encoder_.emplace(lead(history_.newest(), history_saved_) >= kRowsPerBlock);
+  if (history_encoder_) {
+    history_encoder_->refill([&]() -> BackgroundEncoder::Encode {
+      if (!can_lend()) return {};
+      const Revision after = std::exchange(history_saved_, history_saved_ + kChangesPerTask);
+      return [this, after](Bytes& records) {
+        records.reserve(kPiece);
+        for (std::size_t i = 1; i <= kChangesPerTask; ++i) save(records, history_, after + i);
+      };
+    });
+    if (!history_encoder_->empty()) {
+      out.append(std::exchange(saved_, {}));
+      give_encoded(history_encoder_->take(), out);
+      return false;
+    }
+  }
   while (history_saved_ < history_.newest() && saved_.size() < kPiece) {
     save(saved_, history_, ++history_saved_);
   }

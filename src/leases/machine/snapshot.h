@@ -52,11 +52,13 @@ class SnapshotWriter {
   bool take_rows(SideLane& lane);  // Returns whether it has all.
   void give_scanned(Bytes& out);
   void turn_to(LaneNumber lane, Bytes& out);
-  bool continue_history();
+  bool continue_history(Bytes& out);
+  bool give_encoded(Bytes rows, Bytes& out);  // False if it has set them aside instead.
 
   State& state_;
   const History history_;
-  Revision history_saved_;
+  Revision history_saved_;  // Or lent to the encoder.
+  std::optional<BackgroundEncoder> history_encoder_;
   // What is yet to be handed over. Changes can outrun the disk, but save each row at most once.
   // The pool's pages are warm, so a pile of those causes no page faults.
   std::deque<InlineBytes<16>> waiting_;

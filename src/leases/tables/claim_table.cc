@@ -219,6 +219,7 @@ ClaimTable::Alarms::const_iterator ClaimTable::next_alarm() const {
 }
 
 const Claim* ClaimTable::ringing() const {
+  if (alarms_.empty()) return nullptr;
   const auto next = next_alarm();
   return is_due(next) ? next->second : nullptr;
 }

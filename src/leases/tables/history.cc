@@ -16,7 +16,6 @@
 namespace tidelock::leases {
 namespace {
 
-constexpr std::size_t kChangesPerChunk = 240;  // So a Chunk just fits 4 KiB.
 // For one Watch, whether or not they match: this many changes, and this many bytes of their names.
 constexpr std::size_t kMaxScanned = 1024;
 constexpr std::size_t kMaxScannedBytes = 32 << 10;

@@ -25,6 +25,8 @@ class History {
   static constexpr Duration kKeptFor = 15s;
   static constexpr std::uint32_t kKeptAnyway = 1'000'000;
   static constexpr std::size_t kMaxChangeFraming = 40;  // All of a ChangeRecord but its texts.
+  // So a chunk just fits 4 KiB. Another thread may read all but so many of a copy's changes.
+  static constexpr std::size_t kChangesPerChunk = 240;
 
   struct TimeMark {
     LeaseTime time;

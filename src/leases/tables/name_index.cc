@@ -20,7 +20,7 @@ void NameIndex::erase(Name& name) {
   order_.remove(name);
   by_text_.erase(name, name.hash);
   discard(name);
-  poison(name.holders);  // NameOrder reads the rest, to tell that the name has gone.
+  poison(name.holders);
   poison(name.wait_queue);
 }
 

@@ -14,9 +14,9 @@ namespace tidelock::leases {
 namespace {
 
 constexpr std::size_t kInbox = 64;
-constexpr std::size_t kMaxPlaces = 192;  // And a whole inbox more, until the bucket is tidied.
-static_assert(kMaxPlaces + kInbox <= 256, "Name::place is a byte");
-constexpr std::size_t kWorthSplitting = 128;
+constexpr std::size_t kWorthSplitting = 160;  // A bucket may get a whole inbox more before that.
+static_assert(kWorthSplitting + kInbox <= NameBucket::kMostNames);
+static_assert(sizeof(NameBucket) == kCacheLine);
 constexpr std::size_t kMaxBuckets = 32;  // On a shelf.
 
 // For add_all().
@@ -75,28 +75,42 @@ Separators sample_parts(std::size_t end, absl::FunctionRef<Name*(std::size_t)> n
 
 }  // namespace
 
+std::size_t NameBucket::free_place() const {
+  const std::size_t word = std::size_t{in_use[0] == ~std::uint64_t{0}} +
+                           std::size_t{(in_use[0] & in_use[1]) == ~std::uint64_t{0}} +
+                           std::size_t{(in_use[0] & in_use[1] & in_use[2]) == ~std::uint64_t{0}};
+  return 64 * word + std::countr_one(in_use[word]);
+}
+
 void NameBucket::add(Name& name) {
+  const std::size_t place = free_place();
   name.bucket = this;
-  name.place = static_cast<std::uint8_t>(places.size());
-  places.push_back(&name);
+  name.place = static_cast<std::uint8_t>(place);
+  in_use[place / 64] |= std::uint64_t{1} << place % 64;
+  place < places.size() ? void(places[place] = &name) : places.push_back(&name);
   ++size;
+}
+
+void NameBucket::remove(const Name& name) {
+  in_use[name.place / 64] &= ~(std::uint64_t{1} << name.place % 64);
+  --size;
 }
 
 void NameBucket::refill(std::span<Name* const> names) {
   places.clear();
+  in_use = {};
   size = 0;
   for (Name* name : names) add(*name);
 }
 
 void NameBucket::list(std::vector<Name*>& names) const {
-  for (const Name* name : places) prefetch_line(name);
   names.clear();
-  for (std::size_t place = 0; place < places.size(); ++place) {
-    Name* name = places[place];
-    if (name->bucket != this || name->place != place) continue;
-    name->text.prefetch();
-    names.push_back(name);
+  for (std::size_t word = 0; word < in_use.size(); ++word) {
+    for (std::uint64_t left = in_use[word]; left != 0; left &= left - 1)
+      names.push_back(places[64 * word + std::countr_zero(left)]);
   }
+  for (const Name* name : names) prefetch_line(name);
+  for (const Name* name : names) name->text.prefetch();
 }
 
 NameOrder::NameOrder() {
@@ -106,12 +120,12 @@ NameOrder::NameOrder() {
 
 void NameOrder::add(Name& name) {
   inbox_.add(name);
-  if (inbox_.places.size() == kInbox) file_inbox();
+  if (inbox_.size == kInbox) file_inbox();
 }
 
 void NameOrder::remove(Name& name) {
   NameBucket& bucket = *std::exchange(name.bucket, nullptr);
-  --bucket.size;
+  bucket.remove(name);
   if (&bucket == &inbox_) return;
   if (bucket.size < bucket.places.capacity() / 16) {
     bucket.list(listed_);
@@ -197,17 +211,16 @@ std::vector<NameOrder::Filled> NameOrder::divide(std::span<Name* const> names,
   }
   for (const NameBucket* bucket : std::span(buckets).first(count)) prefetch_line(bucket);
   for (const NameBucket* bucket : std::span(buckets).first(count)) {
-    prefetch_line(bucket->places.data() + bucket->places.size());
+    prefetch_line(bucket->places.data(), bucket->free_place() * sizeof(void*));
   }
   for (std::size_t i = 0; i < count; ++i) buckets[i]->add(*listed_[i]);
   for (NameBucket* bucket : std::span(buckets).first(count)) {
-    if (bucket->places.size() >= kMaxPlaces) tidy(*bucket);
+    if (bucket->size >= kWorthSplitting) split(*bucket);
   }
 }
 
-void NameOrder::tidy(NameBucket& bucket) {
+void NameOrder::split(NameBucket& bucket) {
   bucket.list(listed_);
-  if (listed_.size() < kWorthSplitting) return bucket.refill(listed_);
   std::vector<Filled> halves = divide(listed_, 2);
   bucket.refill(halves.front().bucket->places);
   add_bucket(std::move(halves.back()), kMaxBuckets / 2);

@@ -2,7 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <span>
 #include <vector>
@@ -14,13 +16,17 @@
 
 namespace tidelock::leases {
 
-// The names of one range, in no order. A name that leaves is not struck out, which would miss the
-// cache: a place counts only while its name points back to it.
+// The names of one range, in no order. A name that leaves touches only this one cache line.
 struct NameBucket : Pooled {
-  std::vector<Name*, PoolAllocator<Name*>> places;
-  std::size_t size = 0;  // The places that count.
+  static constexpr std::size_t kMostNames = 256;
 
+  std::vector<Name*, PoolAllocator<Name*>> places;
+  std::array<std::uint64_t, kMostNames / 64> in_use{};  // A bit for each place.
+  std::size_t size = 0;                                 // Of those bits.
+
+  [[nodiscard]] std::size_t free_place() const;
   void add(Name& name);
+  void remove(const Name& name);
   void refill(std::span<Name* const> names);
   void list(std::vector<Name*>& names) const;  // Replaces them.
 };
@@ -36,7 +42,7 @@ class NameOrder {
   NameOrder& operator=(const NameOrder&) = delete;
 
   void add(Name& name);
-  void remove(Name& name);  // Its memory must stay a Name.
+  void remove(Name& name);
   // Fills an empty order on all cores, with the names that `name_at` gives for numbers below `end`.
   // It may give null, and is called from several threads.
   void add_all(std::size_t end, absl::FunctionRef<Name*(std::size_t)> name_at);
@@ -62,7 +68,7 @@ class NameOrder {
 
   static std::vector<Filled> divide(std::span<Name* const> names, std::size_t buckets);
   void file_inbox();
-  void tidy(NameBucket& bucket);
+  void split(NameBucket& bucket);
   void add_bucket(Filled filled, std::size_t kept_on_shelf);
   void remove_bucket_of(ByteView text);
 

@@ -14,6 +14,8 @@ constexpr std::size_t kBriefJobs = 4;
 // Fewer are done before another thread could have woken.
 constexpr std::size_t kJobsWorthOverlapping = 12;
 constexpr std::size_t kMostBegun = 192;
+// Slots. At a million requests a second, each Sync commits a fifth as many.
+constexpr std::uint64_t kSlotsOfALaggard = 2048;
 
 // Another core wrote its batch, and read its last outputs.
 void prefetch_buffers(const Job& job) {
@@ -60,8 +62,9 @@ bool ExecutionStage::work() {
   if (waiting > 1) prefetch_buffers(jobs_.pending_job(begun + 1));
   Job& job = jobs_.pending_job(begun);
   Desk& desk = take_desk();
-  // Threads cost CPU. A follower gets its slots in bursts, and needs them only if it never rests.
-  const bool hurries = job.awaited || job.kind == kRead || ++since_rest_ > depth_;
+  // Threads cost CPU. A follower gets its slots in bursts, and needs them only if it falls behind.
+  const bool hurries = job.awaited || job.kind == kRead ||
+                       (job.kind == kApply && lead(job.committed, job.mark.slot) > kSlotsOfALaggard);
   desk.begin(job, begun > 0 || (hurries && waiting >= kJobsWorthOverlapping));
   switch (job.kind) {
     case kApply:
@@ -97,7 +100,6 @@ bool ExecutionStage::work() {
   const bool is_urgent = job.kind != kApply || job.awaited;
   finish_released();
   if (desks_.size() == kMostBegun || desks_.size() == jobs_.pending()) settle();
-  if (!has_work()) since_rest_ = 0;
   return is_urgent;
 }
 

@@ -124,7 +124,6 @@ class ExecutionStage {
   bool drafting_ = false;
   std::deque<std::unique_ptr<Desk>> desks_;         // Of the jobs that have begun and not finished.
   std::vector<std::unique_ptr<Desk>> spare_desks_;  // The last is the likeliest to be in the cache.
-  std::size_t since_rest_ = 0;  // Jobs that nobody awaited, since there was last no work.
 };
 
 }  // namespace tidelock::nopaxos

@@ -62,10 +62,8 @@ bool ExecutionStage::work() {
   if (waiting > 1) prefetch_buffers(jobs_.pending_job(begun + 1));
   Job& job = jobs_.pending_job(begun);
   Desk& desk = take_desk();
-  // Threads cost CPU. A follower gets its slots in bursts, and needs them only if it falls behind.
-  const bool hurries = job.awaited || job.kind == kRead ||
-                       (job.kind == kApply && lead(job.committed, job.mark.slot) > kSlotsOfALaggard);
-  desk.begin(job, begun > 0 || (hurries && waiting >= kJobsWorthOverlapping));
+  since_read_ = job.kind == kRead ? 0 : std::min(since_read_ + 1, kJobsBetweenReads);
+  desk.begin(job, begun > 0 || (waiting >= kJobsWorthOverlapping && hurries(job)));
   switch (job.kind) {
     case kApply:
       apply(job, desk);
@@ -101,6 +99,13 @@ bool ExecutionStage::work() {
   finish_released();
   if (desks_.size() == kMostBegun || desks_.size() == jobs_.pending()) settle();
   return is_urgent;
+}
+
+// Threads cost half as much CPU again. They are worth that while clients wait, for this slot or for
+// reads behind it. Any other follower gets its slots in bursts, and needs them only to catch up.
+bool ExecutionStage::hurries(const Job& job) const {
+  return job.awaited || since_read_ < kJobsBetweenReads ||
+         (job.kind == Job::Kind::kApply && lead(job.committed, job.mark.slot) > kSlotsOfALaggard);
 }
 
 void ExecutionStage::settle() {

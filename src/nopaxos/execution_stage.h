@@ -111,6 +111,9 @@ class ExecutionStage {
     std::vector<Request> reads_;
   };
 
+  static constexpr std::size_t kJobsBetweenReads = 256;  // At most, on the follower that reads.
+
+  [[nodiscard]] bool hurries(const Job& job) const;
   [[nodiscard]] Desk& take_desk();
   void apply(Job& job, Desk& desk);
   void execute(Job& job, Desk& desk, ByteView batch);
@@ -124,6 +127,7 @@ class ExecutionStage {
   bool drafting_ = false;
   std::deque<std::unique_ptr<Desk>> desks_;         // Of the jobs that have begun and not finished.
   std::vector<std::unique_ptr<Desk>> spare_desks_;  // The last is the likeliest to be in the cache.
+  std::size_t since_read_ = kJobsBetweenReads;      // Jobs.
 };
 
 }  // namespace tidelock::nopaxos

@@ -66,7 +66,7 @@ class HashIndex {
 
   [[nodiscard]] Row* find(const Key& key) const { return find(key, hash(key)); }
   [[nodiscard]] Row* find(const Key& key, ShortHash hash) const {
-    return search(hash, [&](const Row& row) { return key_of(row) == key; });
+    return search(hash, [&](const Row& row) { return are_same(key_of(row), key); });
   }
 
   // Adds what guess() will read, and returns the hash of the key.

@@ -14,6 +14,7 @@ Entries from before release 0.5.0 use [older words](layout-and-names.md#old-word
 - [zones-and-spares](zones-and-spares.md): frontends route clients to their own zone, and a spare does what an operator would.
 - [one-fetcher](one-fetcher.md): congestion control for catching up, repairs and backups.
 - [lent-log](lent-log.md): a donor keeps the log after a snapshot that it has lent.
+- [slow-followers](slow-followers.md): a follower's backlog is bounded by the time to write it, and a needed laggard skips it.
 - [what-no-server-can-know](what-no-server-can-know.md): the disasters that servers cannot detect: the arguments, those that were refuted, and the fixes that were declined.
 - [view-change](view-change.md): why a new leader takes one best log instead of merging.
 - [failure-detector](failure-detector.md): seven rules and one end-to-end signal, in place of ten patches.
@@ -65,7 +66,10 @@ Entries from before release 0.5.0 use [older words](layout-and-names.md#old-word
 - [windows-follow-the-rate](windows-follow-the-rate.md): one factor for every window, from what the group has just answered.
 - [shares-follow-the-latency](shares-follow-the-latency.md): a slow spell throttled the gateways, and their backlog made it last.
 - [parity-for-stamps](parity-for-stamps.md): where a call waits in `region`; parity and shorter rounds both lost.
+- [relayed-stamps](relayed-stamps.md): under load a majority gets copies of each stamp, and followers pass them on; five, three and two copies compared.
+- [filling-the-link](filling-the-link.md): what filled the sequencer's link on separate machines, and its congestion control.
 - [sharing-the-cores](sharing-the-cores.md): 16 cores, and a million a second on 32: fewer busy threads, fresh huge pages, dozing, and the generator.
+- [patient-frontends](patient-frontends.md): busy frontends sleep between reads where the replicas are far away.
 - [region-at-ten-ms](region-at-ten-ms.md): a million a second beside its generator: the rooflines, cores for the workers, and what makes the tail.
 - [spacing-of-flows](spacing-of-flows.md): each hop across zones, and why a lost datagram cost a gateway 8 ms.
 - [journal-writes](journal-writes.md): the ways of syncing a write, compared.

@@ -1,6 +1,6 @@
 # Independent tests of the fixes after 0.5.0
 
-Three independent tests took 8d938d14 as a whole. Five more each read a group of fixes, and tried to break it on real processes. Each find has its id in a [bug record](bugs/README.md).
+Three independent tests took 8d938d14 as a whole. Six more each read a group of fixes, and tried to break it on real processes. Each find has its id in a [bug record](bugs/README.md).
 
 | test | finds | lost data | two holders | still open |
 |---|---|---|---|---|
@@ -12,15 +12,16 @@ Three independent tests took 8d938d14 as a whole. Five more each read a group of
 | the fixes of clients, the etcd front and members (review-c) | 5 | | c1, c2 | |
 | the fixes of those finds (review-d) | 6 | d6 | d4, d5 | part of d2 |
 | the fixes of review-d (review-e) | 4 | e3 | e1, e2 | a rare relative of e4 |
+| the fixes of review-e (review-f) | 4 | f4 | f2 | f3, part of f1 |
 
 review-c4 was a false sentence in the manual: etcd ends such a watch too.
 
-**The fixes were the riskiest code.** The tests of the whole found no loss and no second holder in 15 finds. The tests of the fixes found 13 in 22, though the fixes had tests of their own. Three mistakes recurred.
+**The fixes were the riskiest code.** The tests of the whole found no loss and no second holder in 15 finds. The tests of the fixes found 15 in 26, though the fixes had tests of their own. Three mistakes recurred.
 
 - **The fix guarded the path of the report, and not the place of the harm.** a1 and d6 are one bug, by two callers. It ended when the rule moved to the line that drops a segment.
 - **The fix lived in one program of two.** A new command beside an old replica, or the reverse, brought the bug back (b1, b2, d5).
 - **Each exemption became a hole.** Python's cancellation spares a thread that is taking a lock. Sparing too much gave c1, d4 and e2, and too little d3 and e4. It ended when the exception was delivered after the lock, and no longer tried again later. `accept-loss` spared an old replica that seemed empty (d5, e1), until it spared none.
 
-e3 came from a cost that we had written down and accepted. It weakened a promise, so it was a bug.
+e3 came from a cost that we had written down and accepted. It weakened a promise, so it was a bug. f1 was the same cost in a narrower window.
 
-**Not attacked:** the fixes of review-e, and the last change to the guard of Python's worker processes. The Go, Java and Kubernetes fixes were only read.
+**Not attacked:** the fixes of review-f, and the last change to the guard of Python's worker processes. The Go, Java and Kubernetes fixes were only read.

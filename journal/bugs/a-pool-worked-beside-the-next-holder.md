@@ -92,6 +92,31 @@ A worker that has yet to get a `multiprocessing` lock is cancelled at once, or a
 
 **Tests.** `test_a_thread_that_waited_at_a_condition_takes_no_further_step`, `test_a_thread_that_is_seen_only_at_a_lock_is_cancelled`, `test_a_cancelled_worker_neither_keeps_a_lock_nor_waits_for_it`.
 
+### A finalizer dropped the cancellation
+
+**Found by:** an independent test (review-f2), in the fix above. A job rebound a variable under a `Condition`, and the old object had a finalizer. The job was never cancelled, and made about 50 steps beside the next holder in 5 s.
+
+**Cause.** The job's next call was that finalizer, and Python drops an exception that leaves one. The only cancellation had been used up. An exception from the interrupter or a signal could always land there by chance; the deferral aimed at it.
+
+**Fix.** A cancellation that the job did not catch is not used up. `Interruption.__del__` looks at the outermost frame that the exception reached. If the job still runs and that frame is not on its stack, the thread raises it again before its next call. Threads and workers share this rule.
+
+| option, by reasoning alone | why not |
+|---|---|
+| Spare finalizers by name. | A weak reference's callback can have any name, and chance hits stay lost. |
+| Raise again whenever the exception is freed. | It would interrupt the clean-up of a job that has caught it. |
+| Leave the second try to the interrupter. | It can find the job at the lock again, and aim at the next finalizer, for ever. |
+| `sys.unraisablehook` | It is the program's, which may replace it at any time. |
+
+**Cost.** The finalizer that is hit does not run to its end. A job that keeps the exception, or wraps it in another, and drops it after the function that caught it has returned, is cancelled again. An `unraisablehook` that keeps the exception, as pytest's does, puts the second try off for that long.
+
+**Test.** `test_a_cancellation_that_a_finalizer_drops_reaches_the_job_once`.
+
+### Still open: locks that are taken in line
+
+`multiprocessing`'s `Value.value` and `Queue.get` call the C `acquire` themselves, before their `try` (review-f3). An exception that became pending during that wait arrives between the two.
+We did not add them to the spared code. `Queue.get` also waits for an item, so a spared call would take one and lose it, and a worker that waited there would be killed. The accessors of a `Value` belong to no module.
+`test_a_thread_that_waited_for_a_shared_value_leaves_its_lock_free` is expected to fail.
+
 ### Still open: an exception that is already pending
 
 An exception that is set outside a lock's code arrives where the interpreter next looks for one. If that is the start of a Python `__exit__`, the lock stays taken. The job is cancelled all the same.

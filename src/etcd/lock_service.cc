@@ -2,14 +2,13 @@
 // Each contender has the key NAME/LEASE, and the one whose key is oldest holds the lock or leads.
 #include <fmt/core.h>
 
-#include <optional>
-
 #include "etcd/services.h"
 
 namespace tidelock::etcd {
 namespace {
 
 constexpr std::chrono::seconds kTtlWithoutLease = 60s;
+constexpr int kHeldUpAfterPartOfTimeout = 50;
 
 KeyRange contenders_for(const Bytes& name) { return {name + '/', name + char{'/' + 1}}; }
 
@@ -65,7 +64,7 @@ class Alert final : public Watcher {
 
 // A Lock or a Campaign. Calls with one lease share a key, and each puts it. A failed call's
 // withdrawal may come at any time, so it is guarded to fail if another call can have the lock.
-// A put takes effect once: a call never takes back what has been done to the key since.
+// A call puts the key once, before it waits, so it takes back nothing that is done during the wait.
 class Contender final : public Session, public std::enable_shared_from_this<Contender> {
  public:
   enum class For : bool { kLock, kElection };
@@ -85,14 +84,10 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
   }
 
  private:
-  struct Overtaken {
-    Revision at;  // Our value counts as put then, so a later one stays.
-    Instant put_by;
-  };
-
   void join(std::int64_t lease) {
     request_.set_lease(lease);
     key_ = fmt::format("{}/{:x}", request_.name(), lease);
+    held_up_at_ = Cluster::now() + core_.cluster.timeout() / kHeldUpAfterPartOfTimeout;
     join_timer_.set(Cluster::now() + 2 * core_.cluster.timeout());
     put_key();
   }
@@ -103,18 +98,16 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     pb::TxnRequest txn;
     add_compare(txn, key_, pb::Compare::MOD)
         .set_mod_revision(own() != nullptr ? number(own()->revision) : 0);
-    const bool is_outdated = overtaken_ && own() != nullptr && own()->revision > overtaken_->at;
-    const Bytes value = purpose_ == For::kElection ? request_.value() : "";
-    add_put(txn, key_, is_outdated ? Bytes(own()->value.view()) : value, request_.lease());
+    add_put(txn, key_, purpose_ == For::kElection ? request_.value() : "", request_.lease());
     core_.transact(std::move(txn), std::bind_front(&Contender::on_joined, shared_from_this()),
                    Cluster::Wait::kUntilDecided);
   }
 
   void on_joined(const Status* failure, const pb::TxnResponse& response) {
     const bool was_overtaken = failure == nullptr && !response.succeeded();
-    if (was_overtaken && !call_->is_over()) return give_way();
+    if (was_overtaken && may_put_again()) return put_key();
     join_timer_.set(kNever);
-    if (was_overtaken) return;
+    if (was_overtaken) return call_->finish(error::kTimedOut);
     joined_ = revision_of(response.header().revision());
     if (failure != nullptr) call_->finish(*failure);
     if (call_->is_over()) return joined_ != Revision{} ? withdraw() : void();
@@ -124,23 +117,10 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     look(/*is_fresh=*/false);
   }
 
-  // The call that overtook this one may be its retry, and our cancellation may be on its way. A put
-  // would then make the retry's key ours to withdraw. So it is put off for a timeout, while that
-  // key keeps the place and has to wait anyway.
-  void give_way() {
-    if (call_->is_over()) return;
-    const Duration timeout = core_.cluster.timeout();
-    if (!overtaken_) {
-      overtaken_ = {core_.mirror().revision(), Cluster::now() + timeout};
-      join_timer_.set(overtaken_->put_by + 2 * timeout);
-    }
-    stop_watching();
-    if (own() != nullptr) created_ = own()->created;
-    const Version* ahead = own() != nullptr ? predecessor(core_.mirror().revision()) : nullptr;
-    if (ahead == nullptr || Cluster::now() >= overtaken_->put_by) return put_key();
-    watch(*ahead, [self = shared_from_this()] { self->give_way(); });
-    put_timer_.set(overtaken_->put_by);
-    call_->keep(shared_from_this());
+  // The caller of a call that was held up may have retried, and its cancellation may be on its way.
+  // A put would overwrite the retry's value, and make the retry's key ours to withdraw.
+  [[nodiscard]] bool may_put_again() const {
+    return !call_->is_over() && (own() == nullptr || Cluster::now() < held_up_at_);
   }
 
   [[nodiscard]] const Version* own() const {
@@ -164,13 +144,14 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     stop_watching();
     if (!has_its_key()) return call_->finish(error::kSessionExpired);
     if (const Version* ahead = predecessor(core_.mirror().revision())) {
-      watch(*ahead, [self = shared_from_this()] { self->look(false); });
+      watch(*ahead);
     } else {
       is_fresh ? win() : core_.once_current([self = shared_from_this()] { self->look(true); });
     }
   }
 
-  void watch(const Version& ahead, const std::function<void()>& on_change) {
+  void watch(const Version& ahead) {
+    const auto on_change = [self = shared_from_this()] { self->look(false); };
     for (const ByteView key : {ahead.key->text(), ByteView(key_)}) {
       core_.watchers.add(alerts_.emplace_back(
           std::make_shared<Alert>(core_.mirror(), KeyRange{Bytes(key)}, on_change)));
@@ -178,7 +159,6 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
   }
 
   void stop_watching() {
-    put_timer_.set(kNever);
     for (const Watchers::Pointer& alert : std::exchange(alerts_, {})) core_.watchers.remove(alert);
   }
 
@@ -230,8 +210,7 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
   Charge counted_{core_.contenders, 1};
   client::Timer join_timer_{core_.cluster.schedule(),
                             [this](Instant) { call_->finish(error::kTimedOut); }};
-  client::Timer put_timer_{core_.cluster.schedule(), [this](Instant) { give_way(); }};
-  std::optional<Overtaken> overtaken_;
+  Instant held_up_at_;
   Bytes key_;
   Revision joined_;
   Revision created_;

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -21,6 +22,7 @@ import (
 	lpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 func (f *front) health() int {
@@ -180,60 +182,92 @@ func (s sharedKey) awaitVersion(version int64) {
 	eventually(s.t, fmt.Sprint("the key had version ", version), func() bool { return s.version() == version })
 }
 
+// Returns once the front has the call, which then ends on the channel.
+func (s sharedKey) send(at *clientv3.Client, m method) chan error {
+	request := &epb.CampaignRequest{Name: []byte("job"), Lease: int64(s.lease)} // A Lock's has the same fields.
+	if m.grpc == campaign.grpc {
+		request.Value = []byte("starting")
+	}
+	call, ended := must(at.ActiveConnection().NewStream(s.ctx, &grpc.StreamDesc{}, m.grpc)), make(chan error, 1)
+	check(call.SendMsg(request))
+	must(at.Get(s.ctx, s.key, clientv3.WithSerializable())) // It follows on the same connection.
+	go func() { ended <- call.RecvMsg(&emptypb.Empty{}) }()
+	return ended
+}
+
 func TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted(t *testing.T) {
 	c, ctx := startCluster(t), patient(t)
 	client := connect(t, c.Etcd)
-	for _, remove := range []func(sharedKey){
-		func(s sharedKey) { must(client.Revoke(ctx, s.lease)) },
-		func(s sharedKey) {
-			must(lpb.NewLockClient(client.ActiveConnection()).Unlock(ctx, &lpb.UnlockRequest{Key: []byte(s.key)}))
-		},
-	} {
-		s := shareKey(t, ctx, client)
-		first := s.campaign(ctx, client)
+	deleteUnderTwoCalls(t, ctx, client, func(s sharedKey, m method) (first, second chan error) {
+		first = s.send(client, m)
 		s.awaitVersion(1)
-		second := s.campaign(ctx, client)
-		s.awaitVersion(2)
-		remove(s)
-		eventually(t, "both calls ended, or the key came back", func() bool { return len(first)+len(second) == 2 || s.version() > 0 })
-		expect(t, "the key's version", s.version(), 0)
-		expectError(t, concurrency.ErrSessionExpired)(nil, <-first)
-		expectError(t, concurrency.ErrSessionExpired)(nil, <-second)
+		return first, s.send(client, m)
+	})
+}
+
+// Neither call's front has seen the other's put.
+func TestCallsThatArriveTogetherFailWhenTheirKeyIsDeleted(t *testing.T) {
+	needsFirewall(t)
+	c, ctx := startCluster(t), patient(t)
+	f := c.startFront("--timeout", "3000s") // No call counts as held up.
+	client, delayed := connect(t, c.Etcd), connect(t, f.url)
+	deleteUnderTwoCalls(t, ctx, client, func(s sharedKey, m method) (first, second chan error) {
+		must(delayed.Get(ctx, s.key))
+		defer f.cutOff(t)()
+		first, second = s.send(delayed, m), s.send(client, m)
+		s.awaitVersion(1)
+		return first, second
+	})
+}
+
+func deleteUnderTwoCalls(t *testing.T, ctx context.Context, client *clientv3.Client, begin func(sharedKey, method) (first, second chan error)) {
+	for _, m := range []method{lock, campaign} {
+		for _, remove := range []func(sharedKey){
+			func(s sharedKey) { must(client.Revoke(ctx, s.lease)) },
+			func(s sharedKey) {
+				must(lpb.NewLockClient(client.ActiveConnection()).Unlock(ctx, &lpb.UnlockRequest{Key: []byte(s.key)}))
+			},
+		} {
+			s := shareKey(t, ctx, client)
+			first, second := begin(s, m)
+			s.awaitVersion(2)
+			remove(s)
+			eventually(t, "both calls ended, or the key came back", func() bool { return len(first)+len(second) == 2 || s.version() > 0 })
+			expect(t, "the key's version", s.version(), 0)
+			expectError(t, concurrency.ErrSessionExpired)(nil, <-first)
+			expectError(t, concurrency.ErrSessionExpired)(nil, <-second)
+		}
 	}
 }
 
-// A call's put is held up at its front until another call has put the key.
+// A call's put is held up at its front until its retry waits, or has led and proclaimed.
 func TestAnOvertakenCallLeavesTheKeyToTheOther(t *testing.T) {
 	needsFirewall(t)
+	const timeout = 60 * time.Second
 	c, ctx := startCluster(t), patient(t)
-	client := connect(t, c.Etcd)
-	for _, isCancelled := range []bool{true, false} {
-		f := c.startFront("--timeout", "120s")
-		delayed := connect(t, f.url)
+	f := c.startFront("--timeout", fmt.Sprint(timeout.Seconds(), "s"))
+	client, delayed := connect(t, c.Etcd), connect(t, f.url)
+	for _, leads := range []bool{false, true} {
 		s := shareKey(t, ctx, delayed)
 		s.client = client
 		heal := f.cutOff(t)
-		brief, cancel := context.WithCancel(ctx)
-		first := must(delayed.ActiveConnection().NewStream(brief, &grpc.StreamDesc{}, "/v3lockpb.Lock/Lock"))
-		check(first.SendMsg(&lpb.LockRequest{Name: []byte("job"), Lease: int64(s.lease)}))
-		must(delayed.Get(ctx, s.key, clientv3.WithSerializable())) // It follows on the same connection.
-		retry := s.campaign(ctx, client)
+		first, retry := s.send(delayed, campaign), s.campaign(ctx, client)
 		s.awaitVersion(1)
+		if leads {
+			must(client.Delete(ctx, "job/holder"))
+			check(<-retry)
+			s.proclaim("ready")
+		}
+		before := must(client.Get(ctx, s.key)).Kvs[0]
+		time.Sleep(timeout / 50) // The least that counts as held up.
 		heal()
-		for range 20 { // Time for a put that should not come.
-			must(delayed.Put(ctx, "other", ""))
+		eventually(t, "the first try ended, or put the key", func() bool { return len(first) > 0 || s.version() != before.Version })
+		expect(t, "the key's version", s.version(), before.Version)
+		expectError(t, rpctypes.ErrTimeout)(nil, <-first)
+		if !leads {
+			must(client.Delete(ctx, "job/holder"))
+			check(<-retry)
 		}
-		expect(t, "the key's version", s.version(), 1)
-		if isCancelled {
-			cancel()
-			f.end(syscall.SIGTERM) // It first sees any withdrawal through.
-		}
-		must(client.Delete(ctx, "job/holder"))
-		check(<-retry)
-		if !isCancelled {
-			check(first.RecvMsg(&lpb.LockResponse{}))
-		}
-		cancel()
 		must(client.Revoke(ctx, s.lease))
 	}
 }

@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from lab import BINARY, expect, heal, last_line, need, tidelock, verdict, within
 from released import program_of
@@ -247,6 +248,18 @@ def earlier_release() -> None:
     """Neither a replica nor a command of an earlier release keeps all that the disks have. But such a replica can read the first snapshot."""
     def all_vote() -> bool:
         return desk.cli("status", "--json").stdout.count('"voting":true') == len(site.replicas)
+    def restart(replica: Machine, program: Path) -> None:
+        replica.stop(signal.SIGTERM)
+        if program == old:
+            replica.lose_disk()
+        replica.program = program
+        replica.start()
+    def ignore_the_old_command() -> None:
+        def refusals() -> int:
+            return survivor.log.read_text().count("accept-loss refused")
+        before, run = refusals(), confirm(old_desk)
+        if run.returncode != 1 or not within(1, lambda: refusals() > before):
+            verdict(False, f"the old command exited {run.returncode} {last_line(run.stderr)}")
     old = program_of(os.environ["RELEASE"])
     site = Site(max_ttl="1s", program=old)
     desk, survivor = site.desk, site.replicas[2]
@@ -258,20 +271,18 @@ def earlier_release() -> None:
     for replica in site.replicas:  # An empty disk cannot be told from a damaged one.
         advice = f"replica {replica.index} runs an earlier release"
         refused = within(30, lambda advice=advice: advice in desk.cli("accept-loss").stderr) and refused
-        replica.stop(signal.SIGTERM)
-        replica.program = BINARY
-        replica.start()
+        restart(replica, BINARY)
     old_desk = Machine(program=old).copy_from(desk)
-    run = confirm(old_desk)
-    ignored = run.returncode == 1 and survivor.says("accept-loss refused", 1)
-    if not ignored:
-        verdict(False, f"the old command exited {run.returncode} {last_line(run.stderr)}")
+    ignore_the_old_command()
+    for replica in site.replicas[:2]:  # A majority would obey it.
+        restart(replica, old)
+    restart(survivor, BINARY)  # It logs each refusal once.
+    ignore_the_old_command()
+    for replica in site.replicas[:2]:
+        restart(replica, BINARY)
     accept_loss(desk)
     for replica in site.replicas[:2]:  # They must fetch the first snapshot with that release.
-        replica.stop(signal.SIGTERM)
-        replica.lose_disk()
-        replica.program = old
-        replica.start()
+        restart(replica, old)
         need(within(30, all_vote), f"replica {replica.index} did not catch up")
     survivor.stop(signal.SIGTERM)  # Only replicas of that release are left to answer.
     shown = desk.must("get", name, "--json")

@@ -351,9 +351,10 @@ def no_forced_switches() -> Iterator[None]:
         sys.setswitchinterval(interval)
 
 
-def test_a_thread_that_waited_at_a_condition_takes_no_further_step() -> None:
+@pytest.mark.parametrize("is_default", [True, False])
+def test_a_thread_that_waited_at_a_condition_takes_no_further_step(is_default: bool) -> None:
     steps: list[None] = []
-    condition = threading.Condition(threading.Lock())
+    condition = threading.Condition(None if is_default else threading.Lock())
     with no_forced_switches(), pytest.raises(Interruption):
         fall_due_at(condition, lambda: steps.append(None)).result()
     assert not steps
@@ -400,6 +401,74 @@ def test_a_cancellation_just_before_a_release_leaves_no_lock_taken() -> None:
         gate.put(None)
         ended.exception(60)
     assert lock.acquire(block=False)
+
+
+FINALIZERS = """
+import math, signal, sys, threading, weakref
+from concurrent.futures import ThreadPoolExecutor
+from tidelock._interruption import Interruption, interrupter, now
+from tidelock._process_call import _CANCEL, _run_in_worker_process
+from time import sleep
+
+class Batch:
+    def __del__(self):
+        pass
+
+class Cancelling:
+    def __del__(self):
+        signal.raise_signal(_CANCEL)
+
+def job(kind):
+    batches = [Batch(), Batch(), kind()]
+    callback = weakref.ref(batches[0], lambda _: None)
+    try:
+        with lock:
+            batches = None
+            steps.append("work")
+    except Interruption:
+        steps.append("caught")
+    sleep(0.2)  # Time for a second cancellation, which should not come.
+    steps.append("cleaned up")
+
+def spin():
+    while True:
+        sleep(0.005)
+
+lock, steps, due = threading.Condition(), [], math.inf
+sys.setswitchinterval(60)
+if sys.argv[1] == "worker":
+    _run_in_worker_process([], job, Cancelling)
+else:
+    with ThreadPoolExecutor(1) as pool, ThreadPoolExecutor(1) as witness, lock:
+        thread = pool.submit(threading.get_ident).result()
+        pool.submit(interrupter().call, lambda: due, job, Batch)
+        while sys._current_frames()[thread].f_code.co_name != "__enter__":
+            sleep(0.005)
+        due = -math.inf
+        witness.submit(interrupter().call, now, spin).exception()
+assert steps == ["caught", "cleaned up"], steps
+assert lock.acquire(False)
+"""
+
+
+@pytest.mark.parametrize("kind", ["thread", "worker"])
+def test_a_cancellation_that_a_finalizer_drops_reaches_the_job_once(kind: str) -> None:
+    """It runs apart, since pytest keeps the exceptions that finalizers drop."""
+    subprocess.run([sys.executable, "-c", FINALIZERS, kind], check=True, timeout=120)
+
+
+@pytest.mark.xfail(reason="a known issue: these take their lock outside the code that is spared")
+def test_a_thread_that_waited_for_a_shared_value_leaves_its_lock_free() -> None:
+    value, due = multiprocessing.Value("i"), math.inf
+    with no_forced_switches(), ThreadPoolExecutor(1) as pool, ThreadPoolExecutor(1) as witness:
+        with value.get_lock():
+            thread = pool.submit(threading.get_ident).result()
+            ended = pool.submit(interrupter().call, lambda: due, lambda: value.value)
+            eventually(lambda: sys._current_frames()[thread].f_code.co_name == "getvalue")
+            due = -math.inf
+            witness.submit(interrupter().call, now, sleep_for_ever).exception(60)
+        ended.exception(60)
+    assert value.get_lock().acquire(block=False)
 
 
 WORKER = """

@@ -12,7 +12,7 @@ from concurrent.futures import Executor, Future
 from types import FrameType
 from typing import Any, NamedTuple
 
-from ._interruption import Interruption, interrupter
+from ._interruption import Interruption, interrupter, this_job
 from ._locking import cancel_after_locking, is_locking, waits_for_a_process
 from ._native import call_guarded, now
 from ._shared_time import Address
@@ -76,15 +76,20 @@ def _run_in_worker_process(terms: list[Term], func: Callable[..., Any], *args: A
         else:
             cancel()
 
+    def cancel_again() -> None:
+        if is_cancelled:
+            cancel_after_locking(cancel)
+
     def run() -> Any:
         nonlocal is_running
         try:
+            this_job.cancel_again = cancel_again
             is_running = True
             if is_cancelled:
                 raise Interruption
             return func(*args)
         finally:
-            is_running = False
+            is_running, this_job.cancel_again = False, None
 
     signal.signal(_CANCEL, on_signal)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [_CANCEL])

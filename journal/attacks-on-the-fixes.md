@@ -22,6 +22,6 @@ review-c4 was a false sentence in the manual: etcd ends such a watch too.
 - **The fix lived in one program of two.** A new command beside an old replica, or the reverse, brought the bug back (b1, b2, d5).
 - **Each exemption became a hole.** Python's cancellation spares a thread that is taking a lock. Sparing too much gave c1, d4 and e2, and too little d3 and e4. It ended when the exception was delivered after the lock, and no longer tried again later. `accept-loss` spared an old replica that seemed empty (d5, e1), until it spared none.
 
-e3 came from a cost that we had written down and accepted. It weakened a promise, so it was a bug. f1 was the same cost in a narrower window.
+e3 came from a cost that we had written down and accepted. It weakened a promise, so it was a bug. f1 was the same cost in a narrower window. Both chased a regression that was none: d2's script stopped before 0.5.0 showed the same failure.
 
 **Not attacked:** the fixes of review-f, and the last change to the guard of Python's worker processes. The Go, Java and Kubernetes fixes were only read.

@@ -31,27 +31,35 @@ And a wait that an outage ended failed as `no leader`, which says that nothing h
 - A client's `Unlock` of a shared waiting key looks just the same. One call put the key back and got the lock, against X93. We had seen that, called it a cost, and reworded the manual.
 - The second put could land on a newer key. It took a sitting leader's confirmed `Proclaim` back, for good.
 
-**Fix.** A call's put takes effect once, and a waiter whose key is deleted fails, as in etcd. What changed is the call whose guard fails, since another call has put the key meanwhile. That is how a held-up first try meets its retry.
-It used to put again at once. Now it waits without a put, behind the same predecessor, until the key is first or gone, or `--timeout` has passed. If its cancellation comes in that time, it has nothing to withdraw.
-Its put keeps any value that was written during that wait, so the wait gives it no new way to undo a `Proclaim`.
+**So was the second.** In a03e1f75 a call whose guard failed, since another call had put the key meanwhile, waited without a put for up to `--timeout`. Retries then hardly ever failed (0 and 1 of 300). But an independent test found that such a call put an unlocked key back and got the lock (review-f1), and overwrote its retry's `Proclaim` (review-f4).
+Both fixes let a call put the key after it had begun to wait, and that put undid whatever had happened in between.
 
-| `review-d2.py` | before e6a10630 | now |
+**Fix.** A call puts the key once, before it waits. A waiter whose key is deleted fails, as in etcd. An overtaken call puts again at once, unless it has been held up for a fiftieth of `--timeout` and the key exists. Then it fails as `request timed out`, and has changed nothing.
+Its age is the only sign that its caller may have retried: live calls are overtaken too, at a front that is a moment behind. The wait without a put and its timer are gone.
+
+**A wrong belief: that this was a regression from 0.5.0.** The scripts ask whether the retry still waits. A waiter of 0.5.0 does not watch its own key, so it waits on without one, and fails only when its turn comes. With the holder's `Unlock` added to the script, 0.5.0 fails too. We had twice traded safety for a result that no release had.
+
+| story, on a busy machine | 0.5.0 | now |
 |---|---|---|
-| `blackhole` | failed, 2 of 2 | passes, 1 run |
-| `paused` | failed, 1 of 2 | passes, 2 of 2 |
-| `plain`, cancelled after 0.5 ms: retries that fail, of 300 | 21, 47, 57 (0.5.0: 1, 10, 6) | 0, 1 |
-| `plain`, after 5 ms | 3 | 0 |
+| d2 `blackhole`, played to the grant | the retry fails, 3 of 3 | it wins, 3 of 3 |
+| d2 `paused` | the retry fails at its turn, 3 of 3 | it fails at once, 6 of 6 |
+| d2 `plain`, cancelled after 0.5 ms: keys lost, of 300 | 8, 31 | 9, 6 |
+| f1 `unlock` | passes | passes, 6 of 6 |
+| f1 `revoke` | both calls wait on | both fail, 6 of 6 |
+| f1 `place` | the live call fails, 4 of 6 | it fails, 1 of 6 |
+| f4 | the `Proclaim` is lost | it stays, 6 of 6 |
 
 | option | why not |
 |---|---|
 | Withdraw only a key that this call created. | The key of two cancelled calls would stay, and block everybody, which is the first bug again. |
 | Adopt a key with no put at all. | Its creator could withdraw it while the adopter has the lock: two holders. |
-| Wait without a put for as long as the key waits. | Such a call must join when the key goes, so an `Unlock` minutes later would revive it. The timeout keeps that within the time that any call may take to arrive. |
+| Adopt it, and put just before the grant. | A first try's withdrawal would take the key from every retry that it had overtaken. |
+| Fail every overtaken call. | Two calls that arrive together, or one after the other at two fronts, both succeed in etcd. |
 | Mark a withdrawal, by a value or by another key. | Users see both, and a marked key can become the leader. |
 
-**Tests.** `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted`, `TestAnOldCampaignUndoesNoProclaim`, `TestAnOvertakenCallLeavesTheKeyToTheOther`.
+**Tests.** `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted`, `TestCallsThatArriveTogetherFailWhenTheirKeyIsDeleted`, `TestAnOldCampaignUndoesNoProclaim`, `TestAnOvertakenCallLeavesTheKeyToTheOther`.
 
-**Cost.** Of two calls with one lease that arrive together, one joins up to `--timeout` late. It loses no place and no grant by that. An `Unlock` in that time counts as having come before it.
+**Cost.** If a commit takes over 100 ms, at the default `--timeout`, one of two calls with one lease that arrive together times out, and must be made again.
 
-**Still open.** A first try that its front reads only after it has seen the retry's key is not overtaken. It puts, its cancellation withdraws the key, and the retry fails as `session is expired`, as it does in etcd (`TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater`). So it does if the cancellation takes longer than `--timeout`.
+**Still open.** A first try that its front reads only after its retry has joined, or just before, looks like a new call. It puts, its cancellation withdraws the key, and the retry fails as `session is expired`, as it does in etcd (`TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater`). If the retry leads by then, the key stays, with the first try's value.
 A withdrawal and a client's deletion leave the same history, so the cluster would have to count the calls that wait with a key.

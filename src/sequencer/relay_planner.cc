@@ -16,7 +16,8 @@ void RelayPlanner::note_stamp(std::size_t bytes, Instant now) {
     copied_bytes_ = 0;
   }
   copied_bytes_ += bytes * commit_tracker_.group().size();
-  const double per_second = static_cast<double>(copied_bytes_) * (1.0s / timing_.timeout);
+  const std::chrono::duration<double> period = timing_.timeout;
+  const double per_second = static_cast<double>(copied_bytes_) / period.count();
   if (per_second > static_cast<double>(settings_.relay_above_bytes_per_second))
     busy_until_ = now + timing_.calm;
 }

@@ -14,6 +14,8 @@ constexpr std::size_t kBriefJobs = 4;
 // Fewer are done before another thread could have woken.
 constexpr std::size_t kJobsWorthOverlapping = 12;
 constexpr std::size_t kMostBegun = 192;
+// Slots. At a million requests a second, each Sync commits a fifth as many.
+constexpr std::uint64_t kSlotsOfALaggard = 2048;
 
 // Another core wrote its batch, and read its last outputs.
 void prefetch_buffers(const Job& job) {
@@ -60,9 +62,8 @@ bool ExecutionStage::work() {
   if (waiting > 1) prefetch_buffers(jobs_.pending_job(begun + 1));
   Job& job = jobs_.pending_job(begun);
   Desk& desk = take_desk();
-  // Threads cost CPU. A follower gets its slots in bursts, and needs them only if it never rests.
-  const bool hurries = job.awaited || job.kind == kRead || ++since_rest_ > depth_;
-  desk.begin(job, begun > 0 || (hurries && waiting >= kJobsWorthOverlapping));
+  since_read_ = job.kind == kRead ? 0 : std::min(since_read_ + 1, kJobsBetweenReads);
+  desk.begin(job, begun > 0 || (waiting >= kJobsWorthOverlapping && hurries(job)));
   switch (job.kind) {
     case kApply:
       apply(job, desk);
@@ -97,8 +98,14 @@ bool ExecutionStage::work() {
   const bool is_urgent = job.kind != kApply || job.awaited;
   finish_released();
   if (desks_.size() == kMostBegun || desks_.size() == jobs_.pending()) settle();
-  if (!has_work()) since_rest_ = 0;
   return is_urgent;
+}
+
+// Threads cost half as much CPU again. They are worth that while clients wait, for this slot or for
+// reads behind it. Any other follower gets its slots in bursts, and needs them only to catch up.
+bool ExecutionStage::hurries(const Job& job) const {
+  return job.awaited || since_read_ < kJobsBetweenReads ||
+         (job.kind == Job::Kind::kApply && lead(job.committed, job.mark.slot) > kSlotsOfALaggard);
 }
 
 void ExecutionStage::settle() {

@@ -16,6 +16,7 @@ Version 5 may change until 0.6.0 is released. This file keeps its list, and says
 | A space with no room for a part drops its youngest upload, and a `Finish` that lacks parts frees the rest though the space is over its rate | Other commits get `Committed` or `CommitDeferred`. See [the bug](bugs/large-commits-blocked-each-other.md). |
 | The step `Hide` of `RecordWrite`, and the row `kHidingSpace` | etcd's `Compact` raises the floor that readers see, and keeps the history for a `Changes` that names its end. The row is written only while that floor is above the kept one. See [the bug](bugs/compacted-at-one-front-only.md). |
 | A space whose floor reaches its revision draws a token as its new revision | That happens by `Compact`, `Hide`, `restore` or `accept-loss`. See the same bug. |
+| The message `RelayPlan` | A replica of 0.5.0 would relay nothing, and would hear no heartbeat while it is relayed. It stores nothing. See [relayed stamps](relayed-stamps.md). |
 | No client is routed to a frontend that lacks the version | Only then does such a frontend meet requests that it cannot decode. It stores nothing. See [the bug](bugs/an-old-proxy-passed-as-healthy.md). |
 
 The fix of the entry that crashes 0.5.0 is not on the list. That entry has no result to keep, so its fix applies at every version.

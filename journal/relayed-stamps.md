@@ -62,10 +62,11 @@ No run had a violation, a lapse or a failover. The host took 7 to 12% of the CPU
 
 Where the link has room, a quorum is no longer the fastest two of four followers, since two of them are a hop late. In the simulator, with hops of 0.5 ms, syncs of up to 1.5 ms and 43,000 stamps a second,
 that raised the median from 6.24 to 6.49 ms, and p99 from 8.5 to 9.9. Raise `relay_above_bytes_per_second` where the sequencer has 10 Gbit/s.
-Below the threshold no message changes, so an idle cluster, a lone client and `peak-loss` run as before.
+Below the threshold no message changes. An idle cluster and a lone client are far below it, and `peak-loss` is at about half, by calculation. We did not time those.
 
 With 1% loss the sequencer sent 3.07 copies of each stamp there, against 5.05. A stamp that a relay misses is asked for twice.
-The loss of one relay holds no call up for 4 ms, and that of both for 12 ms (`Relays.TheLossOfRelaysIsNoOutageAndAddsNoCopies`).
+When one relay is cut off, answers pause for under 4 ms there, and when both are, for under 12 ms. Within 100 ms the sequencer sends three copies again (`Relays.TheLossOfRelaysIsNoOutageAndAddsNoCopies`).
+Real servers serve through the loss of each follower in a test, but we did not time that under load.
 
 ## Two copies
 

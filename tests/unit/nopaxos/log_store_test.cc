@@ -9,7 +9,9 @@ class ManualWal : public Wal {
  public:
   void set_vouchers(const ReplicaSet& /*vouchers*/) override {}
   bool ready() const override { return true; }
-  WriteNumber write(const HardState&, Slot keep, std::span<const LoggedEntry* const>) override {
+  WriteNumber write(const HardState& state, Slot keep,
+                    std::span<const LoggedEntry* const>) override {
+    hard_state = state;
     kept = keep;
     return ++written_;
   }
@@ -19,6 +21,7 @@ class ManualWal : public Wal {
 
   void sync() { synced_ = written_; }
 
+  HardState hard_state;
   Slot kept;
   Slot trimmed;
 
@@ -47,6 +50,10 @@ class LogStoreTest : public testing::Test {
     log_store.note_syncs();
   }
 
+  void append_a_megabyte() {
+    for (int i = 0; i < 1000; ++i) log_store.append(Stamped{Bytes(1000, 'x')});
+  }
+
   ManualWal wal;
   LogStore log_store{wal,
                      {},
@@ -61,6 +68,63 @@ TEST_F(LogStoreTest, AnEntryIsDurableOnlyAfterItsSync) {
   EXPECT_EQ(log_store.durable_end(), Slot{3});
   sync();
   EXPECT_EQ(log_store.durable_end(), Slot{4});
+}
+
+TEST_F(LogStoreTest, OnlyCommittedEntriesAreABacklog) {
+  append_a_megabyte();
+  EXPECT_FALSE(log_store.is_backlogged());
+  log_store.advance_sync_point(log_store.log().end());
+  EXPECT_TRUE(log_store.is_backlogged());
+}
+
+TEST_F(LogStoreTest, APromisePassesABacklogButAViewDoesNot) {
+  append_a_megabyte();
+  log_store.advance_sync_point(log_store.log().end());
+  log_store.promise({{2}, 1, {6}});
+  sync();
+  EXPECT_TRUE(log_store.promise_is_durable());
+  EXPECT_LE(log_store.durable_end().value, 3 + kLeastBacklogBytes / 1000);
+  EXPECT_EQ(wal.hard_state.sync_point, log_store.durable_end());
+
+  log_store.install({}, 0);
+  sync();
+  EXPECT_EQ(log_store.durable_end(), log_store.log().end());
+}
+
+TEST_F(LogStoreTest, ASkipKeepsWhatFollowsInALogThatAgrees) {
+  for (const char* batch : {"d", "e", "f"}) log_store.append(Stamped{batch});
+  const Prefix base = log_store.log().prefix({4});
+  log_store.skip_to(base, Stamped{"e"});
+  sync();
+  EXPECT_EQ(wal.kept, Slot{4});
+  EXPECT_EQ(log_store.durable_end(), Slot{6});
+  EXPECT_TRUE(log_store.has_hole());
+}
+
+TEST_F(LogStoreTest, OnlyASnapshotThatReachesTheEndOfAHoleFillsIt) {
+  const std::vector<LoggedEntry> others = entries_of({"a", "b", "c", "d", "e", "f"});
+  log_store.skip_to(others[4].prefix, others[5].entry);
+  EXPECT_EQ(wal.trimmed, Slot{}) << "the disk keeps what it had";
+  log_store.note_snapshot(others[3].prefix, {kLatestVersion});
+  EXPECT_TRUE(log_store.has_hole());
+  log_store.note_snapshot(others[4].prefix, {kLatestVersion});
+  EXPECT_FALSE(log_store.has_hole());
+  EXPECT_EQ(log_store.log().tip(), others[5].prefix);
+}
+
+TEST(WriteBudget, FollowsTheBandwidthAndNotTheLatency) {
+  constexpr std::uint64_t kMegabyte = 1 << 20;
+  WriteBudget budget(kLeastBacklogBytes);
+  budget.set_most(100 * kMegabyte);
+  budget.note_write(4096, 0ms);
+  budget.note_write(10 * kMegabyte, 5s);
+  EXPECT_NEAR(budget.bytes(), kMegabyte, 1);
+
+  budget.note_write(4096, 5s);
+  budget.note_write(10 * kMegabyte, 5s);
+  EXPECT_GT(budget.bytes(), 20 * kMegabyte);
+  budget.note_write(10 * kMegabyte, 1ms);
+  EXPECT_EQ(budget.bytes(), 100 * kMegabyte);
 }
 
 TEST_F(LogStoreTest, ANoOpTakesBackWritesThatAreUnderWay) {

@@ -448,3 +448,6 @@ Unless its row says otherwise, each was read by someone who did not write it.
 | `Attacks.AnAcceptedLossIsObeyedOnly…` sends this release's order | The assertions are unchanged. Replicas no longer obey 0.5.0's. A second reader found it as strict. |
 | `TestAWaiterWhoseKeyAnotherCallWithdrawsJoinsAgain` is gone | It asserted the rejoin that review-e3 showed to be wrong. `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted` keeps its revoked lease, and the expected failure `TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater` its other case. |
 | `log_tails.py earlier-release` rolls its empty replicas | It demands a refusal for each old replica. After the loss two go back to the old release on empty disks, so they still fetch the new history's snapshot. |
+| `Laggard.CatchesUpThoughMoreThanSuchAStep…` has segments of the shipped size | Not yet read by another. The same load, disk and bound. With segments of 64 KiB each write took several syncs, so that disk was slower than the log, and caught up only in memory. |
+| `NeededDisk.AReplicaThatIsNeededFinishes…` and `…OnlyJustWrittenInTime…` run at version 4 | Not yet read by another. The assertions are unchanged. At version 5 the call ends before the snapshot that they count, as the three former expected failures beside them show. |
+| the simulator's rule "a log has no holes", and the trust that a restart must find | Not yet read by another. **Weaker by design:** a verified disk may [skip committed slots](slow-followers.md), and is lost if it stops before its snapshot. That loss does not count among the f faults, so a repair must mend it. |

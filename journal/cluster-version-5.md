@@ -17,6 +17,7 @@ Version 5 may change until 0.6.0 is released. This file keeps its list, and says
 | The step `Hide` of `RecordWrite`, and the row `kHidingSpace` | etcd's `Compact` raises the floor that readers see, and keeps the history for a `Changes` that names its end. The row is written only while that floor is above the kept one. See [the bug](bugs/compacted-at-one-front-only.md). |
 | A space whose floor reaches its revision draws a token as its new revision | That happens by `Compact`, `Hide`, `restore` or `accept-loss`. See the same bug. |
 | No client is routed to a frontend that lacks the version | Only then does such a frontend meet requests that it cannot decode. It stores nothing. See [the bug](bugs/an-old-proxy-passed-as-healthy.md). |
+| The message `Shortcut` | Release 0.5.0 does not know it. The hole that it leaves in a WAL needs no new format. See [slow followers](slow-followers.md). |
 
 The fix of the entry that crashes 0.5.0 is not on the list. That entry has no result to keep, so its fix applies at every version.
 

@@ -227,7 +227,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Disks and histories
 
-- [a-slow-followers-backlog](a-slow-followers-backlog.md): **open.** Nothing bounds a follower's unwritten log by memory or by the time to write it.
+- [a-slow-followers-backlog](a-slow-followers-backlog.md): nothing bounded a follower's unwritten log by memory or by the time to write it.
 - [bulk-transfers-filled-the-links](bulk-transfers-filled-the-links.md): catching up and repairs had no congestion control.
 - [a-second-loss-went-back](a-second-loss-went-back.md): a second `accept-loss` overwrote the best disk.
 - [an-abandoned-loss-stopped-elections](an-abandoned-loss-stopped-elections.md): one replaced disk kept the others from electing a leader.

@@ -320,7 +320,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Failure detection
 
-- [a-returning-standby-complained-too-soon](a-returning-standby-complained-too-soon.md): **open.** A standby took "not probed yet" for "serves no frontend".
+- [a-returning-standby-complained-too-soon](a-returning-standby-complained-too-soon.md): a standby took "not probed yet" for "serves no frontend".
 - [a-long-min-retry](a-long-min-retry.md): **open.** A `min_retry` of 1 s outlasts the timeouts that wait for the retry.
 - [an-exit-that-never-happened](an-exit-that-never-happened.md): a sequencer that ran was said to have exited.
 - [reads-that-voided-challenges](reads-that-voided-challenges.md): an idle spare made a controller look silent.

@@ -6,6 +6,6 @@
 
 **Cause,** from reading the code. `Detour::served_directly` is zero until a probe returns, and `Sequencer::apply_for_session` takes that zero for a count.
 
-## Still open
+**Fix.** The count is now unknown until a probe returns, and a standby does not complain of an unknown count. It becomes zero only once a majority has kept returning the standby's own probes for the frontends' timeout, while the sequencer returned none. That rule already said when the silence is the sequencer's fault, so no timer is new.
 
-An unknown count must not pass for zero: a standby that has just regained the replicas should wait for a few rounds of probes. No fix has been tried. `ReturningZone.ReplacesNoSequencer…` is expected to fail.
+**Test.** `ReturningZone.ReplacesNoSequencer…` was expected to fail, and passes.

@@ -42,8 +42,12 @@ class Detour {
   [[nodiscard]] bool is_blocked() const {
     return search_ && search_->in_vain_for > settings_.frontend_timeout();
   }
-  // As the sequencer that stamps last said. Zero if it has returned no probe.
-  [[nodiscard]] std::size_t served_directly() const { return search_ ? search_->served : 0; }
+  // As the sequencer that stamps last said. If it has returned no probe, that is unknown until its
+  // silence is its own fault, and then it is zero.
+  [[nodiscard]] std::optional<std::size_t> served_directly() const {
+    if (!search_) return std::nullopt;
+    return is_blocked() ? search_->served.value_or(0) : search_->served;
+  }
 
  private:
   struct Search {
@@ -51,7 +55,7 @@ class Detour {
     Instant probe_at{};
     ReplicaSet looped{};     // These have returned a probe to ourselves, since the last round.
     Duration in_vain_for{};  // Counted in rounds, so that a pause of our own adds nothing.
-    std::uint8_t served = 0;
+    std::optional<std::size_t> served{};
     std::optional<ReplicaIndex> replica{};
     Instant proven_at{};  // When the last probe was sent that came back by way of `replica`.
   };

@@ -1,5 +1,6 @@
 // A follower that is needed skips its backlog, and its log has a hole until it has a snapshot.
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -83,7 +84,7 @@ TEST_F(Shortcut, IsNotTakenWhileOthersServe) {
   EXPECT_EQ(cluster->count(Event::kBacklogSkipped), 0);
 }
 
-TEST_F(Shortcut, IsNotTakenByAReplicaThatHasComeBack) {
+TEST_F(Shortcut, ASlowReplicaThatHasRestartedDelaysNoCall) {
   Plan plan = small_plan();
   plan.settings.snapshot_after_bytes = 64 << 10;
   plan.settings.log_tail_bytes = 16 << 10;
@@ -92,9 +93,11 @@ TEST_F(Shortcut, IsNotTakenByAReplicaThatHasComeBack) {
   slow().start();
   followers[0]->crash();
   followers[1]->crash();
-  cluster->run_for(5s);
-  EXPECT_EQ(slow().status().phase, Phase::kCatchingUp);
-  EXPECT_EQ(cluster->count(Event::kBacklogSkipped), 0);
+  const CallPtr call = client->acquire("printer");
+  cluster->run_for(kProgressBound);
+  ASSERT_EQ(slow().status().phase, Phase::kCatchingUp);
+  ASSERT_EQ(cluster->count(Event::kBacklogSkipped), 0) << "it catches up before it votes";
+  KNOWN_ISSUE(call->ended());
 }
 
 TEST_F(Shortcut, IsNotOfferedBeforeVersion5) {

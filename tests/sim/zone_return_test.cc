@@ -1,6 +1,5 @@
 // A zone with the standby returns from a partition, but not all of its links at once.
 #include "sim/story.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -29,8 +28,8 @@ bool keeps_the_sequencer(Duration stagger) {
 }
 
 TEST(ReturningZone, ReplacesNoSequencerThoughTheStandbysFirstProbesAreLost) {
-  ASSERT_TRUE(keeps_the_sequencer(0s));
-  KNOWN_ISSUE(keeps_the_sequencer(50ms));
+  EXPECT_TRUE(keeps_the_sequencer(0s));
+  EXPECT_TRUE(keeps_the_sequencer(50ms));
 }
 
 }  // namespace

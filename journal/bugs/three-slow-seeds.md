@@ -1,6 +1,6 @@
 # Three seeds of lasting faults in which a call took over 10 s
 
-**Found by:** the simulator, in 5,000 fresh seeds of [random lasting faults](random-lasting-faults.md) at 6e4b9bf. All three fail at 7e52f1d too. **Seed 940004567 is open.**
+**Found by:** the simulator, in 5,000 fresh seeds of [random lasting faults](random-lasting-faults.md) at 6e4b9bf. All three fail at 7e52f1d too.
 
 Each breaks P5b's bound, and no other rule. These are the faults that each needs, and what its trace shows.
 

@@ -68,14 +68,9 @@ TEST(Sweep, TheSeedWhoseSequencerNeedsAVerySlowDiskKeepsEveryOtherPromise) {
 }
 
 TEST(Sweep, CallsEndInTimeThoughANeededSlowDiskMustWriteASnapshot) {
-  bool in_time = true;
   for (const std::uint64_t seed : {9'400'154, 940'004'567}) {
-    const Sweep result = sweep(seed, 1, 1, 1, std::string(kMatrixTrial));
-    ASSERT_THAT(result.violations,
-                testing::Each(testing::Pair(seed, testing::HasSubstr("a call was slow"))));
-    in_time = in_time && result.violations.empty();
+    EXPECT_THAT(sweep(seed, 1, 1, 1, std::string(kMatrixTrial)).violations, testing::IsEmpty());
   }
-  KNOWN_ISSUE(in_time);
 }
 
 // Whether the seed passes. It may miss only that bound.

@@ -334,7 +334,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [forwards-and-answers](forwards-and-answers.md): a sequencer that lost only `Forward` or only `Answers` was never replaced.
 - [a-slow-disk-behind-broken-links](a-slow-disk-behind-broken-links.md): three ways in which a leader kept a group on a very slow disk, or stopped it for good.
 - [a-proxy-stayed-on-a-flapping-link](a-proxy-stayed-on-a-flapping-link.md): the two conditions for a detour never held together.
-- [three-slow-seeds](three-slow-seeds.md): three mixes of lasting faults in which a call took over 10 s.
+- [three-slow-seeds](three-slow-seeds.md): **open.** Three mixes of lasting faults in which a call takes over 10 s.
 - [a-crash-loop-that-answers-ticks](a-crash-loop-that-answers-ticks.md): a leader that heard no other sequencer never made way.
 - [far-replicas](far-replicas.md): **partly open.** A replica that was 25 ms away never fetched a snapshot, and longer round trips kept elections from ending.
 - [short-ticks-and-far-sequencers](short-ticks-and-far-sequencers.md): **partly open.** With sequencers 250 ms away, one failover set off others without end.

@@ -1,6 +1,6 @@
 # Three seeds of lasting faults in which a call took over 10 s
 
-**Found by:** the simulator, in 5,000 fresh seeds of [random lasting faults](random-lasting-faults.md) at 6e4b9bf. All three fail at 7e52f1d too.
+**Found by:** the simulator, in 5,000 fresh seeds of [random lasting faults](random-lasting-faults.md) at 6e4b9bf. All three fail at 7e52f1d too. **Seed 940004567 is open.**
 
 Each breaks P5b's bound, and no other rule. These are the faults that each needs, and what its trace shows.
 
@@ -14,7 +14,7 @@ Each breaks P5b's bound, and no other rule. These are the faults that each needs
 Heartbeats and empty answers kept the link in service. A link now also counts as failed if calls have been lost again in eight rounds, over the frontend's timeout, and none was answered. The frontend then takes its detour.
 The story is `Standstill.AFrontendLeavesALinkThatFlapsInStepWithItsCalls`.
 
-**Seed 940004567 waits for its disk.** At 159b9e2b the needed replica must write a snapshot of 340 KB. In the simulator's pieces of 8 KB, that is 42 writes of 291 ms, or 12 s. It could not vote sooner. A replica that has not restarted [now can](../slow-followers.md).
+**Seed 940004567 waits for its disk.** At 159b9e2b the needed replica must write a snapshot of 340 KB. In the simulator's pieces of 8 KB, that is 42 writes of 291 ms, or 12 s. It could not vote sooner. A replica [now can](../slow-followers.md), unless it has restarted or its WAL is full. This seed has a WAL of 128 KiB, and passes or fails with each change of timing: at the last look it took 11.9 s, of which 7 s went to freeing the WAL.
 
 At that commit the other two seeds passed, and so did 5,000 fresh ones from 1540000001. Two stories were written after seed 940003630, and neither made a call late, so that case was not known to be mended.
 

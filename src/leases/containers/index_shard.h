@@ -23,7 +23,7 @@ using ShortHash = std::uint32_t;
 //
 // The hash picks a bucket, which is one cache line and is searched with no branch. About one entry
 // in thirty finds its bucket full, and lies in a later one. No entry moves until the table grows.
-// See journal/fewer-instructions.md.
+// See journal/fewer-cache-lines.md.
 class IndexShard {
  public:
   using Line = std::uint64_t;  // Zero stands for none.

@@ -115,6 +115,22 @@ TEST_F(LargeState, ASnapshotShowsNoneOfTheChangesThatComeWhileItIsEncoded) {
   EXPECT_NE(copy.fingerprint(), at_the_start);
 }
 
+// Another thread encodes the older changes, while new ones fill the chunk that has the newest.
+TEST_F(LargeState, ASnapshotHasALongHistoryInOrderWhileItGrows) {
+  for (int first = 0; first < 72'000; first += 2400) {
+    const std::size_t value = first % 14'400 == 0 ? 400 : 0;  // So some pieces are oversized.
+    hold_all(ada, first, first + 2400, {1h, kExclusive, Bytes(value, 'v')});
+  }
+  const std::uint64_t before = service.machine.fingerprint();
+  service.machine.begin_snapshot();
+  Bytes snapshot;
+  for (int n = 100'000; !service.machine.continue_snapshot(snapshot); n += kMaxMembers)
+    hold_all(bob, n, n + 1, {1h});
+
+  ASSERT_TRUE(restore_into(service.machine, snapshot, 1 << 20));
+  EXPECT_EQ(service.machine.fingerprint(), before);
+}
+
 TEST_F(LargeState, ASkimRefusesTwoRowsWithOneToken) {
   const Bytes first = wire::encode(ada.hold("first").token);
   const Bytes second = wire::encode(bob.hold("second").token);

@@ -4,6 +4,7 @@
 
 #include <random>
 #include <set>
+#include <utility>
 
 #include "base/error.h"
 #include "leases/machine/lease_machine.h"
@@ -18,11 +19,13 @@ class CountingMachine final : public leases::LeaseMachine {
   void execute(Duration /*clock*/, std::span<const nopaxos::Request> /*requests*/,
                nopaxos::OutputSink& out) override {
     threads.insert(std::this_thread::get_id());
+    may_be_held += out.may_be_held() ? 1 : 0;
     if (++slots == fails_at) throw Error("planted");
     out.emit({.call = {slots}});
   }
 
   std::uint64_t slots = 0;
+  std::uint64_t may_be_held = 0;  // Of those.
   std::uint64_t fails_at = 0;
   std::set<std::thread::id> threads;
 };
@@ -95,6 +98,32 @@ TEST_F(Executing, WhatTheMachineThrowsOnTheThreadReachesTheLoop) {
   EXPECT_THROW(finish(), Error);
   EXPECT_THROW(thread.wait_until_idle(), Error);
   EXPECT_EQ(machine.slots, 50);
+}
+
+TEST(Lanes, AFollowerUsesTheirThreadsOnlyWhileItServesReadsOrIsFarBehind) {
+  using nopaxos::Job;
+  CountingMachine machine;
+  nopaxos::ExecutionStage stage(machine);
+  nopaxos::Slot slot;
+  const auto overlaps = [&](std::uint64_t behind, Job::Kind first = Job::Kind::kApply) {
+    for (std::size_t i = 0; i < stage.depth(); ++i) {
+      stage.jobs().submit([&](Job& job) {
+        job.kind = i == 0 ? first : Job::Kind::kApply;
+        job.mark.slot = ++slot;
+        job.committed = slot + behind;
+        job.entry = nopaxos::Stamped{wire::encode(nopaxos::BatchHeader{})};
+      });
+    }
+    while (stage.has_work()) stage.work();
+    stage.report();
+    stage.jobs().collect([](const Job&) {});
+    return std::exchange(machine.may_be_held, 0) > 0;
+  };
+  EXPECT_FALSE(overlaps(500));
+  EXPECT_TRUE(overlaps(100'000));
+  EXPECT_TRUE(overlaps(0, Job::Kind::kRead));
+  overlaps(0);
+  EXPECT_FALSE(overlaps(0));  // The reads have gone to another follower.
 }
 
 }  // namespace

@@ -46,6 +46,7 @@ void FaultBoard::set_weather(const Weather& weather) {
   shared_->delay = weather.delay;
   shared_->server_datagrams_per_second = weather.server_datagrams_per_second;
   shared_->mtu = weather.mtu;
+  shared_->server_queue = weather.server_queue;
 }
 
 void FaultBoard::block(Station from, Station to, bool on) {
@@ -56,6 +57,15 @@ void FaultBoard::block(Station from, Station to, bool on) {
 
 void FaultBoard::delay_syncs(Station station, Duration delay) {
   shared_->sync_delays.at(station) = delay;
+}
+
+void FaultBoard::throttle_disk(Station station, std::uint32_t bytes_per_second) {
+  shared_->throttled_disk = station;
+  shared_->disk_rate = bytes_per_second;
+}
+
+std::uint32_t FaultBoard::disk_rate(Station station) const {
+  return shared_->throttled_disk == station ? shared_->disk_rate.load() : 0;
 }
 
 void FaultBoard::place(Station station, Zone zone) { shared_->zones.at(station) = zone; }
@@ -82,7 +92,8 @@ Weather FaultBoard::weather() const {
           shared_->doomed_stamp_percent,
           shared_->delay,
           shared_->server_datagrams_per_second,
-          static_cast<std::uint32_t>(shared_->mtu)};
+          static_cast<std::uint32_t>(shared_->mtu),
+          shared_->server_queue};
 }
 
 bool FaultBoard::blocked(Station from, Station to) const { return shared_->blocks[from][to] > 0; }

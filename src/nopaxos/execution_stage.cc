@@ -14,8 +14,9 @@ constexpr std::size_t kBriefJobs = 4;
 // Fewer are done before another thread could have woken.
 constexpr std::size_t kJobsWorthOverlapping = 12;
 constexpr std::size_t kMostBegun = 192;
-// Slots. At a million requests a second, each Sync commits a fifth as many.
-constexpr std::uint64_t kSlotsOfALaggard = 2048;
+// At a million requests a second a Sync commits 450 slots, and a follower that is 1,024 behind is
+// passed over in an election.
+constexpr std::uint64_t kSlotsOfALaggard = 768;
 
 // Another core wrote its batch, and read its last outputs.
 void prefetch_buffers(const Job& job) {
@@ -101,11 +102,13 @@ bool ExecutionStage::work() {
   return is_urgent;
 }
 
-// Threads cost half as much CPU again. They are worth that while clients wait, for this slot or for
-// reads behind it. Any other follower gets its slots in bursts, and needs them only to catch up.
+// Threads cost half as much CPU again. They are worth that while clients wait: for this slot, for
+// reads behind it, or for a leader, which alone runs past the sync point. Any other follower gets
+// its slots in bursts, and needs threads only to catch up.
 bool ExecutionStage::hurries(const Job& job) const {
-  return job.awaited || since_read_ < kJobsBetweenReads ||
-         (job.kind == Job::Kind::kApply && lead(job.committed, job.mark.slot) > kSlotsOfALaggard);
+  if (job.awaited || since_read_ < kJobsBetweenReads) return true;
+  return job.kind == Job::Kind::kApply &&
+         (job.mark.slot > job.committed || lead(job.committed, job.mark.slot) > kSlotsOfALaggard);
 }
 
 void ExecutionStage::settle() {

@@ -27,6 +27,7 @@ class Replay {
   void run(std::size_t first, std::size_t end) {
     for (std::size_t next = first; next < end && !testing::Test::HasFailure();) {
       const bool leads = random_() % 4 > 0;
+      committed_ = {random_() % 2 * 1'000'000};  // A follower that far behind uses the crew.
       const std::size_t stop = std::min(end, next + 1 + random_() % (leads ? 120 : 800));
       while (next < stop || stage_.has_work()) {
         for (; next < stop && stage_.jobs().room() >= 2; submit(recording_.jobs[next++], leads))
@@ -50,6 +51,7 @@ class Replay {
       job.entry = recorded.entry;
       job.piece = recorded.reads;
       job.awaited = leads;
+      job.committed = committed_;
     });
     expected_.push_back(&recorded);
   }
@@ -89,6 +91,7 @@ class Replay {
   }
 
   const Recording& recording_;
+  nopaxos::Slot committed_;
   std::mt19937_64 random_;
   nopaxos::ExecutionStage stage_{machine};
   std::deque<const RecordedJob*> expected_;

@@ -104,13 +104,13 @@ TEST(Lanes, AFollowerUsesTheirThreadsOnlyWhileItServesReadsOrIsFarBehind) {
   using nopaxos::Job;
   CountingMachine machine;
   nopaxos::ExecutionStage stage(machine);
-  nopaxos::Slot slot;
-  const auto overlaps = [&](std::uint64_t behind, Job::Kind first = Job::Kind::kApply) {
+  nopaxos::Slot slot{1000};
+  const auto overlaps = [&](std::int64_t behind, Job::Kind first = Job::Kind::kApply) {
     for (std::size_t i = 0; i < stage.depth(); ++i) {
       stage.jobs().submit([&](Job& job) {
         job.kind = i == 0 ? first : Job::Kind::kApply;
         job.mark.slot = ++slot;
-        job.committed = slot + behind;
+        job.committed = {slot.value + behind};
         job.entry = nopaxos::Stamped{wire::encode(nopaxos::BatchHeader{})};
       });
     }
@@ -121,6 +121,7 @@ TEST(Lanes, AFollowerUsesTheirThreadsOnlyWhileItServesReadsOrIsFarBehind) {
   };
   EXPECT_FALSE(overlaps(500));
   EXPECT_TRUE(overlaps(100'000));
+  EXPECT_TRUE(overlaps(-1));  // A new leader that replays its log.
   EXPECT_TRUE(overlaps(0, Job::Kind::kRead));
   overlaps(0);
   EXPECT_FALSE(overlaps(0));  // The reads have gone to another follower.

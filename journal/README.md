@@ -106,6 +106,7 @@ Entries from before release 0.5.0 use [older words](layout-and-names.md#old-word
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size beside its limit, thread by thread, and with a lost zone.
 - [lanes](lanes.md): execution on several cores, with results that depend on the log alone.
 - [a-cheaper-router](a-cheaper-router.md): a fifth off the router, and why fetching for many slots at once gains nothing.
+- [fewer-cache-lines](fewer-cache-lines.md): an index with one cache line for each lookup, followers without threads, and why a better compiler gains little.
 - [cheaper-requests](cheaper-requests.md): what a fleet's mix costs the execution thread; refusals on the short path, and seats that are fetched for a whole batch.
 - [cluster-version-5](cluster-version-5.md): what version 5 changes, and how 0.5.0 was pinned.
 - [cluster-version-4](cluster-version-4.md): what version 4 changes: compact batches, results by place, and the MTU.

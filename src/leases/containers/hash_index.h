@@ -111,7 +111,8 @@ class HashIndex {
     return IndexShard::entry_of(reinterpret_cast<std::uintptr_t>(&row) / kCacheLine, hash);
   }
   [[nodiscard]] Entry checked_entry_of(Row& row, ShortHash hash) const {
-    check(row_in(IndexShard::line_in(entry_of(row, hash))) == &row, "a row's address fits an index");
+    check(row_in(IndexShard::line_in(entry_of(row, hash))) == &row,
+          "a row's address fits an index");
     return entry_of(row, hash);
   }
   static std::size_t offset_of(const Row& row) {
@@ -125,7 +126,9 @@ class HashIndex {
     return hash >> kHashBits & shard_mask_;
   }
   IndexShard& shard_of(ShortHash hash) { return shards_[shard_number(hash)]; }
-  [[nodiscard]] const IndexShard& shard_of(ShortHash hash) const { return shards_[shard_number(hash)]; }
+  [[nodiscard]] const IndexShard& shard_of(ShortHash hash) const {
+    return shards_[shard_number(hash)];
+  }
 
   [[nodiscard]] Row* search(ShortHash hash, auto matches) const {
     const IndexShard::Line found =

@@ -16,7 +16,7 @@ using leases::save;
 constexpr std::size_t kMaxRecord = 2 * kWideWindow * nopaxos::kMaxOutputBody;
 
 constexpr std::size_t kChangesSkimmed = 4096;  // Before they are forgotten.
-constexpr std::size_t kChangesPerTask = 160;  // About a piece.
+constexpr std::size_t kChangesPerTask = 160;   // About a piece.
 constexpr std::size_t kPiecesPerPause = 32;
 constexpr std::size_t kPiecesInStock = 128;  // The disk takes them in some 25 ms.
 constexpr std::size_t kRowsAtOnce = 32;

@@ -118,7 +118,7 @@ TEST_F(LargeState, ASnapshotShowsNoneOfTheChangesThatComeWhileItIsEncoded) {
 // Another thread encodes the older changes, while new ones fill the chunk that has the newest.
 TEST_F(LargeState, ASnapshotHasALongHistoryInOrderWhileItGrows) {
   for (int first = 0; first < 72'000; first += 2400) {
-    const std::size_t value = first % 14'400 == 0 ? 400 : 0;  // So some pieces are oversized.
+    const std::size_t value = first % 14'400 == 0 ? kMaxValue : 0;  // So some pieces are oversized.
     hold_all(ada, first, first + 2400, {1h, kExclusive, Bytes(value, 'v')});
   }
   const std::uint64_t before = service.machine.fingerprint();

@@ -111,6 +111,7 @@ TEST(Lanes, AFollowerUsesTheirThreadsOnlyWhileItServesReadsOrIsFarBehind) {
         job.kind = i == 0 ? first : Job::Kind::kApply;
         job.mark.slot = ++slot;
         job.committed = {slot.value + behind};
+        job.awaited = false;
         job.entry = nopaxos::Stamped{wire::encode(nopaxos::BatchHeader{})};
       });
     }

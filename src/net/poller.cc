@@ -1,5 +1,6 @@
 #include "net/poller.h"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
@@ -7,7 +8,6 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "base/check.h"
 #include "base/cores.h"
 #include "net/clock.h"
 #include "net/faults.h"
@@ -62,18 +62,7 @@ void Poller::watch(int fd, std::uint64_t token) {
   require(::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event), "watch a descriptor");
 }
 
-void Poller::watch_busy(int fd, std::uint64_t token) {
-  check_lt(polled_.size(), kMaxReady, "a poller has few busy sockets");
-  polled_.push_back({.fd = fd, .events = POLLIN});
-  tokens_.push_back(token);
-}
-
 void Poller::forget(int fd) {
-  if (const auto busy = std::ranges::find(polled_, fd, &pollfd::fd); busy != polled_.end()) {
-    tokens_.erase(tokens_.begin() + (busy - polled_.begin()));
-    polled_.erase(busy);
-    return;
-  }
   require(::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr), "stop watching a descriptor");
 }
 
@@ -107,30 +96,12 @@ std::span<const Ready> Poller::spin(Instant began, Instant until) {
 
 std::span<const Ready> Poller::poll(Duration timeout) {
   sharpen_timers();
-  timeout = std::clamp(timeout, 0ns, kLongestWait);
-  return {ready_.data(),
-          polled_.size() > 1 ? poll_with_busy(timeout) : poll_others(timeout, kMaxReady)};
-}
-
-std::size_t Poller::poll_with_busy(Duration timeout) {
-  const timespec time = timespec_of(timeout);
-  if (::ppoll(polled_.data(), polled_.size(), &time, nullptr) <= 0) return 0;
-  const std::size_t room = kMaxReady - (polled_.size() - 1);
-  std::size_t count = polled_.front().revents != 0 ? poll_others(0ns, room) : 0;
-  for (std::size_t i = 1; i < polled_.size(); ++i) {
-    const auto events = polled_[i].revents;
-    if (events != 0) ready_[count++] = {.token = tokens_[i], .error = (events & POLLERR) != 0};
-  }
-  return count;
-}
-
-std::size_t Poller::poll_others(Duration timeout, std::size_t room) {
   const std::size_t count =
-      std::max(0, wait_on(epoll_.get(), std::span(events_).first(room), timeout));
+      std::max(0, wait_on(epoll_.get(), events_, std::clamp(timeout, 0ns, kLongestWait)));
   for (std::size_t i = 0; i < count; ++i) {
     ready_[i] = {.token = events_[i].data.u64, .error = (events_[i].events & EPOLLERR) != 0};
   }
-  return count;
+  return {ready_.data(), count};
 }
 
 std::span<const Ready> Poller::wait_until(Instant deadline) { return wait_for(deadline - now()); }

@@ -1,13 +1,11 @@
 // Waiting for descriptors, for a time, or for another thread.
 #pragma once
 
-#include <poll.h>
 #include <sys/epoll.h>
 
 #include <array>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "base/time.h"
 #include "net/descriptor.h"
@@ -32,12 +30,8 @@ class Poller {
 
   // Reports `token` for as long as `fd` is readable, until it is closed or forgotten.
   void watch(int fd, std::uint64_t token = 0);
-  // The same for one of a few sockets with much traffic, which must be forgotten before it is
-  // closed. The kernel then has work for each datagram only while we sleep, where watch() makes it
-  // tell us of every one that is received or sent.
-  void watch_busy(int fd, std::uint64_t token = 0);
   void forget(int fd);
-  // Readable while any that was given to watch() is, so that another event loop can do the waiting.
+  // Readable while any that it watches is, so that another event loop can do the waiting.
   [[nodiscard]] int fd() const { return epoll_.get(); }
 
   // As in SpinPolicy.
@@ -55,13 +49,8 @@ class Poller {
  private:
   std::span<const Ready> spin(Instant began, Instant until);
   std::span<const Ready> poll(Duration timeout);
-  // These two fill `ready_` from its start, and return how much of it.
-  std::size_t poll_with_busy(Duration timeout);
-  std::size_t poll_others(Duration timeout, std::size_t room);
 
   Descriptor epoll_;
-  std::vector<pollfd> polled_{{.fd = epoll_.get(), .events = POLLIN}};  // And the busy sockets.
-  std::vector<std::uint64_t> tokens_{0};                                // Theirs.
   SpinPolicy policy_;
   Duration spun_{};  // And not yet counted.
   std::array<epoll_event, kMaxReady> events_{};

@@ -6,7 +6,6 @@
 //
 // See journal/flaky-tests.md.
 #include <dlfcn.h>
-#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/random.h>
 #include <sys/socket.h>
@@ -90,13 +89,6 @@ extern "C" int epoll_pwait2(int epoll, epoll_event* events, int room, const time
   const int count = real(epoll, events, room, timeout, mask);
   stall_now_and_then();
   return count;
-}
-
-extern "C" int ppoll(pollfd* polled, nfds_t count, const timespec* timeout, const sigset_t* mask) {
-  static const auto real = next(ppoll, "ppoll");
-  const int ready = real(polled, count, timeout, mask);
-  stall_now_and_then();
-  return ready;
 }
 
 extern "C" int kill(pid_t process, int signal) noexcept {

@@ -21,7 +21,7 @@ class ProxyServer final : PeerPort::Listener {
                  [this](std::uint8_t sequencer, const nopaxos::Upstream& message) {
                    peers_.send(nopaxos::sequencer_node(sequencer), message);
                  }) {
-    poller_.watch_busy(clients_.fd());
+    poller_.watch(clients_.fd());
     log::info("listening", {{"address", setup.client_address.text()}});
   }
 
@@ -51,7 +51,7 @@ class ProxyServer final : PeerPort::Listener {
     const Instant called_at = clients_.frontend().last_call_at();
     if (std::exchange(called_at_, called_at) != called_at) poller_.expect(called_at);
     poller_.expect_nothing();
-    poller_.doze_until(std::min(deadline, called_at + patience_), poller_.fd());
+    poller_.doze_until(std::min(deadline, called_at + patience_), peers_.fd());
     poller_.wait_until(deadline);
   }
 

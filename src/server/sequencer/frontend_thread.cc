@@ -41,7 +41,7 @@ void FrontendThread::follow_assignments() {
     if (frontend.is_assigned_to(number_) == (known != ours_.end())) continue;
     if (known == ours_.end()) {
       ours_.push_back(number);
-      poller_.watch_busy(frontend.fd(), number);
+      poller_.watch(frontend.fd(), number);
     } else {
       ours_.erase(known);
       poller_.forget(frontend.fd());

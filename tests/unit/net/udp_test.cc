@@ -167,44 +167,22 @@ TEST(Poller, WaitsUntilItsDeadlineOrAWakeUp) {
   EXPECT_TRUE(poller.wait_for(0s).empty());
 }
 
-TEST(Poller, ReportsBusySocketsBesideTheOthersUntilTheyAreForgotten) {
-  const UdpSocket first(kAnyPort), second(kAnyPort);
-  const Waker waker;
-  Poller poller;
-  poller.watch_busy(first.fd(), 1);
-  poller.watch_busy(second.fd(), 2);
-  poller.watch(waker.fd(), 3);
-  const auto tokens = [&](Duration timeout) {
-    std::vector<std::uint64_t> all;
-    for (const Ready ready : poller.wait_for(timeout)) all.push_back(ready.token);
-    return all;
-  };
-  EXPECT_THAT(tokens(100us), testing::IsEmpty());
-  first.send(second.address(), "call");
-  EXPECT_THAT(tokens(10s), testing::ElementsAre(2));
-  waker.wake();
-  poller.forget(first.fd());
-  EXPECT_THAT(tokens(10s), testing::UnorderedElementsAre(2, 3));
-  poller.forget(second.fd());
-  EXPECT_THAT(tokens(10s), testing::ElementsAre(3));
-}
-
 TEST(Poller, DozesThroughDatagramsOnlyWhileRequestsAreFrequent) {
   const UdpSocket socket(kAnyPort);
   const Waker waker;
   Poller poller;
-  poller.watch_busy(socket.fd());
+  poller.watch(socket.fd());
   poller.watch(waker.fd());
   socket.send(socket.address(), "call");
-  poller.doze_until(now() + 1h, poller.fd());  // It returns at once.
+  poller.doze_until(now() + 1h, waker.fd());  // It returns at once.
 
   for (Instant time; time < Instant(10ms); time += 100us) poller.expect(time);
-  poller.doze_until(Instant::min(), poller.fd());
+  poller.doze_until(Instant::min(), waker.fd());
   const Instant deadline = now() + 2ms;
-  poller.doze_until(deadline, poller.fd());
+  poller.doze_until(deadline, waker.fd());
   EXPECT_GE(now(), deadline - 500us) << "the kernel's clock may be slewed";
   waker.wake();
-  poller.doze_until(now() + 1h, poller.fd());
+  poller.doze_until(now() + 1h, waker.fd());
 }
 
 TEST(UdpBuffers, AreReportedSmallIfTheSystemAllowsOnlyPartOfThem) {

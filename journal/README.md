@@ -69,7 +69,7 @@ Entries from before release 0.5.0 use [older words](layout-and-names.md#old-word
 - [relayed-stamps](relayed-stamps.md): under load a majority gets copies of each stamp, and followers pass them on; five, three and two copies compared.
 - [filling-the-link](filling-the-link.md): what filled the sequencer's link on separate machines, and its congestion control.
 - [sharing-the-cores](sharing-the-cores.md): 16 cores, and a million a second on 32: fewer busy threads, fresh huge pages, dozing, and the generator.
-- [patient-frontends](patient-frontends.md): busy frontends sleep between reads where the replicas are far away.
+- [patient-frontends](patient-frontends.md): busy proxies sleep between reads. A sequencer's frontends lost by it a fourth time ([the patch](patient-frontends.patch)).
 - [region-at-ten-ms](region-at-ten-ms.md): a million a second beside its generator: the rooflines, cores for the workers, and what makes the tail.
 - [spacing-of-flows](spacing-of-flows.md): each hop across zones, and why a lost datagram cost a gateway 8 ms.
 - [journal-writes](journal-writes.md): the ways of syncing a write, compared.

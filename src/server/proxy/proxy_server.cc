@@ -2,12 +2,12 @@
 // proxies, on the same machine or on others.
 #include "net/clock.h"
 #include "server/frontend/client_port.h"
-#include "server/frontend/patience.h"
 #include "server/old_cluster_check.h"
 #include "server/peer_port.h"
 #include "server/process/change_log.h"
 #include "server/process/departure.h"
 #include "server/process/warm_heap.h"
+#include "server/proxy/patience.h"
 
 namespace tidelock::server {
 namespace {

@@ -4,7 +4,6 @@
 
 #include "base/cores.h"
 #include "net/clock.h"
-#include "server/frontend/patience.h"
 
 namespace tidelock::server {
 namespace {
@@ -32,16 +31,14 @@ FrontendPool::FrontendPool(const Setup& setup, Bell& main_bell)
   log::info("listening", {{"address", address.text()}, {"frontend_threads", size()}});
 }
 
-void FrontendPool::follow_load(bool stamping, Duration linger, Instant now) {
+void FrontendPool::follow_load(bool stamping, Instant now) {
   if (!placement_.is_due(now)) return;
-  const Duration patience = patience_for(linger);
   Placement::Worked worked;
   for (std::size_t number = 0; number < size(); ++number) {
     worked.frontends.push_back(frontends_[number].time_worked());
     worked.threads.push_back(threads_[number].time_worked());
-    threads_[number].set_patience(patience);
   }
-  placement_.update(worked, stamping && patience == 0ns && net::has_cores_to_spin(), now);
+  placement_.update(worked, stamping && net::has_cores_to_spin(), now);
   if (!std::exchange(stamping_, stamping) && stamping) placement_.scatter();
   for (std::size_t number = 0; number < size(); ++number) {
     frontends_[number].assign(placement_.crew_of(number), bells_);

@@ -18,7 +18,7 @@ class FrontendPool {
   [[nodiscard]] HostedFrontend& operator[](std::size_t number) { return frontends_[number]; }
 
   // Call it at each turn. A standby that begins to stamp is about to get every client at once.
-  void follow_load(bool stamping, Duration linger, Instant now);
+  void follow_load(bool stamping, Instant now);
 
  private:
   std::deque<Bell> bells_;

@@ -58,13 +58,9 @@ FrontendThread::Set FrontendThread::wait() {
     deadline = std::min(deadline, frontends_[number].deadline());
     has_letters |= frontends_[number].downstream().has_letters();
   }
-  if (has_letters) {
-    bell_.stop_listening();
-    deadline = {};
-  }
-  poller_.doze_until(std::min(deadline, doze_until_), bell_.waker().fd());
+  if (has_letters) bell_.stop_listening();
   Set readable;
-  for (const net::Ready ready : poller_.wait_until(deadline)) {
+  for (const net::Ready ready : poller_.wait_until(has_letters ? Instant{} : deadline)) {
     ready.token == kBellToken ? bell_.waker().clear() : void(readable.set(ready.token));
   }
   bell_.stop_listening();
@@ -87,11 +83,8 @@ void FrontendThread::serve(const Set& readable) {
     has_open_calls |= hosted.has_open_calls();
     stamps |= hosted.is_beside_sequencer();
   }
-  const Duration patience = patience_.load(std::memory_order_relaxed);
-  if (has_new_calls) doze_until_ = began + patience;
   // Clients come to a standby when the sequencer is slow, perhaps for lack of these very cores.
-  const bool spins = stamps && patience == 0ns;
-  poller_.set_idling(spins ? net::Poller::Idling::kSpinWhenBusy : net::Poller::Idling::kSleep);
+  poller_.set_idling(stamps ? net::Poller::Idling::kSpinWhenBusy : net::Poller::Idling::kSleep);
   if (has_new_calls) poller_.expect(began);
   if (!has_open_calls) poller_.expect_nothing();
 }

@@ -17,8 +17,6 @@ class FrontendThread {
   ~FrontendThread();
 
   [[nodiscard]] Duration time_worked() const { return worked_.load(std::memory_order_relaxed); }
-  // With any, the thread dozes where it would spin. See server/frontend/patience.h.
-  void set_patience(Duration patience) { patience_.store(patience, std::memory_order_relaxed); }
 
  private:
   using Set = std::bitset<nopaxos::kMaxFrontendThreads>;
@@ -34,8 +32,6 @@ class FrontendThread {
   Bell& bell_ = bells_[number_];
   net::Poller poller_;
   std::vector<std::uint8_t> ours_;  // The numbers of our frontends.
-  Instant doze_until_ = Instant::min();
-  std::atomic<Duration> patience_{};
   std::atomic<Duration> worked_{};
 
   std::jthread thread_;

@@ -1,4 +1,4 @@
-#include "server/frontend/patience.h"
+#include "server/proxy/patience.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 namespace tidelock::server {
 namespace {
 
-TEST(Patience, BesideItsReplicasAFrontendHasNone) {
+TEST(Patience, BesideItsReplicasAProxyHasNone) {
   EXPECT_EQ(patience_for(0ns), 0ns);
   EXPECT_EQ(patience_for(nopaxos::Settings().linger), 0ns);
 }

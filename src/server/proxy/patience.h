@@ -6,9 +6,9 @@
 
 namespace tidelock::server {
 
-// For how long after a call a busy frontend may sleep, and leave the next ones in its socket.
+// For how long after a call a busy proxy may sleep, and leave the next ones in its socket.
 //
-// The sequencer stamps once in each `linger`, which is long only where the replicas are far away.
+// It forwards once in each `linger`, which is long only where the replicas are far away.
 // A wait of a third of that is then little beside a call's journey, and lets many datagrams share
 // one turn. A shorter sleep would cost more than it saves. See journal/patient-frontends.md.
 [[nodiscard]] constexpr Duration patience_for(Duration linger) {

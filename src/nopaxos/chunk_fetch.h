@@ -19,6 +19,7 @@ class ChunkFetch {
 
   [[nodiscard]] const SnapshotOffer& offer() const { return offer_; }
   [[nodiscard]] std::vector<ItemRequest> due(Agenda& agenda);
+  void set_urgency(const Urgency& urgency) { fetcher_.set_urgency(urgency); }
   // Returns whether the chunk was new, and of use.
   bool receive(std::uint64_t index, ByteView bytes, Instant now);
 

@@ -38,20 +38,24 @@ double CongestionWindow::bytes_per_second() const {
 
 Duration CongestionWindow::target() const {
   const Duration base = base_.value_or(0s);
-  return base + kQueue + base / kBasesPerQueue + 2 * jitter_;
+  return base + kQueue + base / kBasesPerQueue + 2 * jitter_ + more_queue_;
 }
 
-void CongestionWindow::note_answer(Instant asked_at, std::size_t bytes, Instant now) {
+// A queue of our own answers passes them without a break. So a silence is somebody's pause.
+void CongestionWindow::note_answer(Instant asked_at, Duration silence, std::size_t bytes,
+                                   Instant now) {
   const Duration sample = now - asked_at;
   period_began_at_ = std::min(period_began_at_, now);
   period_least_ = std::min(period_least_, sample);
   base_ = std::min(base_.value_or(sample), sample);
   ++round_.answered;
-  if (slow_start_ && round_.was_full && sample <= target()) bytes_ += static_cast<double>(bytes);
+  if (slow_start_ && round_.was_full && sample - silence <= target())
+    bytes_ += static_cast<double>(bytes);
   if (asked_at < round_.began_at) return;
 
   if (round_.samples++ == 0) round_.ends_at = now + kSampling + kJittersPerSampling * jitter_;
   round_.least = std::min(round_.least, sample);
+  round_.least_without_silence = std::min(round_.least_without_silence, sample - silence);
   round_.sum += sample;
   if (now < round_.ends_at) return;
   learn_path();
@@ -75,7 +79,7 @@ void CongestionWindow::learn_path() {
 }
 
 void CongestionWindow::resize(Instant now) {
-  const double for_delay = 1.0 * target() / std::max(round_.least, Duration(1));
+  const double for_delay = 1.0 * target() / std::max(round_.least_without_silence, Duration(1));
   const double loss = 1.0 * round_.lost / (round_.answered + round_.lost);
   const double for_loss = 1 - kCutPerLoss * std::max(0.0, loss - background_loss_);
   const bool cuts_for_loss = kGrowth * for_loss < 1;
@@ -100,7 +104,7 @@ void CongestionWindow::begin_round(Instant now) {
   round_ = {.began_at = now};
   starved_ = starved_ && bytes_ <= 2 * kLeast;
   const Duration period = std::max(period_, kBasesPerPeriod * base_.value_or(0s));
-  draining_ = now - period_began_at_ >= period;
+  draining_ = now - period_began_at_ >= period && more_queue_ == 0s;
   if (!draining_) return;
   period_began_at_ = now;
   if (std::exchange(starved_, true)) base_ = period_least_;

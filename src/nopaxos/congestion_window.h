@@ -23,8 +23,11 @@ class CongestionWindow {
   // The pace that spreads the window over a round trip, and leaves it room to grow.
   [[nodiscard]] double bytes_per_second() const;
 
-  // An answer has come to the ask of that time.
-  void note_answer(Instant asked_at, std::size_t bytes, Instant now);
+  // It may keep a queue that is longer by this much.
+  void allow_queue(Duration more) { more_queue_ = more; }
+
+  // An answer has come to the ask of that time. For `silence` of its wait, nothing at all came.
+  void note_answer(Instant asked_at, Duration silence, std::size_t bytes, Instant now);
   // A cut has already answered for what was asked before it.
   void note_loss(Instant asked_at) { round_.lost += asked_at >= cut_for_loss_at_ ? 1 : 0; }
   // The window has held back an ask. Otherwise it has not been tried, and does not grow.
@@ -36,6 +39,7 @@ class CongestionWindow {
     Instant began_at = Instant::min();
     Instant ends_at = kNever;
     Duration least = Duration::max();  // Of the round trips of what was asked for since it began.
+    Duration least_without_silence = Duration::max();
     Duration sum{};
     int samples = 0;
     int answered = 0;
@@ -62,6 +66,7 @@ class CongestionWindow {
   bool starved_ = false;                     // It has had the least window all through this period.
   std::optional<Duration> last_idle_least_;  // If the last round had the least window.
   Duration jitter_{};
+  Duration more_queue_{};
   int idle_rounds_ = 0;
   double loss_ = 0;  // As shares of the asks.
   double background_loss_ = 0;

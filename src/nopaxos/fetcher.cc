@@ -7,7 +7,9 @@ namespace {
 
 // How far it asks beyond the first missing item. That bounds its memory, and the donor's cache.
 constexpr std::uint64_t kMostReach = 8192;
-constexpr Duration kPaceSlack = 2ms;  // A busy loop turns about this often.
+constexpr Duration kPaceSlack = 2ms;   // A busy loop turns about this often.
+constexpr double kLeastGain = 3;       // Times the live rate, whatever the delay or the loss.
+constexpr Duration kLeastPause = 2ms;  // A shorter silence may be another transfer's turn.
 constexpr int kSmoothing = 8;
 constexpr std::size_t kItemsPerProbe = 2;
 constexpr unsigned kMostDoublings = 10;
@@ -71,10 +73,16 @@ void Fetcher::find_losses(Agenda& agenda) {
 
 void Fetcher::fill_window(std::vector<ItemRequest>& requests, std::uint64_t end, Have have,
                           Agenda& agenda) {
-  const auto window = static_cast<std::size_t>(path_.window.bytes() / mean_bytes_);
+  path_.window.allow_queue(urgency_.group_waits() ? heartbeat_ : 0s);
+  // Where a link cannot carry this least rate, its queue still stays well below a failure timeout.
+  const double least_rate = kLeastGain * urgency_.live_bytes_per_second();
+  const double least_bytes = least_rate * (std::min(round_trip(), 2 * heartbeat_) / 1.0s);
+  const auto window =
+      static_cast<std::size_t>(std::max(path_.window.bytes(), least_bytes) / mean_bytes_);
   const std::size_t full_request =
       std::clamp<std::size_t>(window / kRequestsPerWindow, 1, kMostPerRequest);
-  spread_.set_rate(path_.window.bytes_per_second() * wire::kMaxMessage / mean_bytes_);
+  spread_.set_rate(std::max(path_.window.bytes_per_second(), 2 * least_rate) * wire::kMaxMessage /
+                   mean_bytes_);
 
   const auto finds_new = [&] {
     while (next_ < end && (have(next_) || open_.contains(next_))) ++next_;
@@ -132,6 +140,7 @@ void Fetcher::ask(std::vector<ItemRequest>& requests, std::uint64_t item, Instan
 
 bool Fetcher::arrived(std::uint64_t item, std::size_t bytes, Instant now) {
   const auto found = open_.find(item);
+  const Duration silence = found != open_.end() ? note_silence(found->second.at, now) : 0s;
   if (item < next_) path_.heard_at = now;  // A donor that sends copies is not silent.
   if (found == open_.end()) return false;
   const Ask ask = found->second;
@@ -143,7 +152,7 @@ bool Fetcher::arrived(std::uint64_t item, std::size_t bytes, Instant now) {
   if (is_certain || waited >= base.value_or(0s)) {
     path_.perhaps_answered_ask_at = std::max(path_.perhaps_answered_ask_at, ask.at);
     if (is_certain || (base && !ask.ambiguous)) {
-      path_.window.note_answer(ask.at, charge_for(bytes), now);
+      path_.window.note_answer(ask.at, silence, charge_for(bytes), now);
     }
   }
   if (is_certain) {
@@ -157,6 +166,17 @@ bool Fetcher::arrived(std::uint64_t item, std::size_t bytes, Instant now) {
   path_.probes = 0;
   mean_bytes_ += (static_cast<double>(charge_for(bytes)) - mean_bytes_) / kSmoothing;
   return close(item, bytes);
+}
+
+// Returns the longest pause in the wait for an answer that comes now.
+Duration Fetcher::note_silence(Instant asked_at, Instant now) {
+  const auto within = [&] { return std::min(path_.silence, path_.silence_ended_at - asked_at); };
+  const Duration latest = now - std::max(path_.heard_at, asked_at);
+  if (path_.silence_ended_at <= asked_at || latest >= within()) {
+    path_.silence = latest;
+    path_.silence_ended_at = now;
+  }
+  return within() >= kLeastPause ? within() : 0s;
 }
 
 bool Fetcher::close(std::uint64_t item, std::size_t bytes) {

@@ -12,6 +12,7 @@
 #include "nopaxos/congestion_window.h"
 #include "nopaxos/pace.h"
 #include "nopaxos/settings.h"
+#include "nopaxos/urgency.h"
 
 namespace tidelock::nopaxos {
 
@@ -28,6 +29,7 @@ class Fetcher {
   // `haste` and the scale multiply Settings::catch_up_bytes_per_second.
   explicit Fetcher(const Settings& settings, int haste = 1);
   void set_scale(double scale);  // See SnapshotStore::scale_for().
+  void set_urgency(const Urgency& urgency) { urgency_ = urgency; }
 
   // What to ask for now among the items from `first` to `last`. Earlier ones are forgotten.
   [[nodiscard]] std::vector<ItemRequest> due(std::uint64_t first, std::uint64_t last, Have have,
@@ -65,6 +67,8 @@ class Fetcher {
     Instant answered_ask_at = Instant::min();
     Instant perhaps_answered_ask_at = Instant::min();
     Instant heard_at = Instant::min();
+    Duration silence{};  // The longest, among those that the latest answer has waited through.
+    Instant silence_ended_at = Instant::min();
     Instant probed_at = Instant::min();
     unsigned probes = 0;  // Since the last answer.
   };
@@ -75,6 +79,7 @@ class Fetcher {
   void fill_window(std::vector<ItemRequest>& requests, std::uint64_t end, Have have,
                    Agenda& agenda);
   void ask(std::vector<ItemRequest>& requests, std::uint64_t item, Instant now);
+  [[nodiscard]] Duration note_silence(Instant asked_at, Instant now);
   [[nodiscard]] bool is_on_its_way(const Sent& sent) const;
   [[nodiscard]] Duration round_trip() const;
 
@@ -85,6 +90,7 @@ class Fetcher {
   Pace limit_;
   Pace spread_;  // Over the round trip, so that a long path does not get its window in one burst.
   Path path_;
+  Urgency urgency_;
   double mean_bytes_ = wire::kMaxMessage;     // Of an item.
   absl::btree_map<std::uint64_t, Ask> open_;  // On their way, or lost.
   absl::btree_set<std::uint64_t> lost_;

@@ -52,6 +52,7 @@ bool LogFetch::advance(bool keeps_up) {
     progressed_at_ = context_.now();
     probes_answered_ = 0;
   }
+  fetcher_.set_urgency(context_.urgency);
   for (ItemRequest& request : fetcher_.due(first, needed_.value, have, context_.agenda)) {
     context_.send(donor_, LogRequest{std::move(request.items)});
   }

@@ -11,6 +11,7 @@
 #include "nopaxos/health/failure_detector.h"
 #include "nopaxos/network.h"
 #include "nopaxos/settings.h"
+#include "nopaxos/urgency.h"
 #include "protocol/trusted_disks.h"
 
 namespace tidelock::nopaxos {
@@ -35,6 +36,7 @@ struct Context {
   Membership heard_of{};  // The latest that any server knows to be committed. The log may lack it.
   TrustedDisks trusted_disks{};  // An operator's order, kept in memory only.
   Instant trusted_until{};       // Counting suspension.
+  Urgency urgency{};
 
   [[nodiscard]] Instant now() const { return agenda.now(); }
   [[nodiscard]] const Timing& timing() const { return detector.timing(); }

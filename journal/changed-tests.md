@@ -455,3 +455,7 @@ Unless its row says otherwise, each was read by someone who did not write it.
 | `NeededDisk.AReplicaThatIsNeededFinishes…` and `…OnlyJustWrittenInTime…` run at version 4 | Not yet read by another. The assertions are unchanged. At version 5 the call ends before the snapshot that they count, as the three former expected failures beside them show. |
 | the simulator's rule "a log has no holes", and the trust that a restart must find | Not yet read by another. **Weaker by design:** a verified disk may [skip committed slots](slow-followers.md), and is lost if it stops before its snapshot. That loss does not count among the f faults, so a repair must mend it. |
 | `Sweep.TheSeedsWhoseNeededSlowDisk…` replaces `Sweep.CallsEndInTimeThough…` | Not yet read by another. It keeps the assertion, but no longer expects a slow call, which timing now decides. `Shortcut.ASlowReplicaThatHasRestarted…` is that issue's expected failure. |
+| `Backlog.CatchingUpSlowsDown…` | Stricter: the expected failure is an ordinary test. Not read by a second person. |
+| two tests of the pace in `AsksTest` are gone | Bulk transfers left `Asks`. `Fetcher.KeepsToTheOperatorsLimit…` and `Fetcher.RandomLoss…` check the pace and the copies. Not read by a second person. |
+| `BulkRequests.*` | Stricter: no long request is answered before the turn's votes. Not read by a second person. |
+| `UntracedSeeds.*` | As strict. Each runs its world with several seeds, so that a change of timing does not pass for a fix. Not read by a second person. |

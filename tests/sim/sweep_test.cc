@@ -83,8 +83,22 @@ bool keeps(std::uint64_t seed, const std::string& bound, const std::string& tria
   return result.violations.empty();
 }
 
+// Whether a seed's world passes with each of many kinds of luck. Any change of timing redraws
+// those.
+bool world_keeps(Plan plan, int runs, const std::string& bound) {
+  for (; runs > 0; --runs, ++plan.seed) {
+    const std::optional<std::string> violation = run(plan).violation;
+    if (!violation) continue;
+    EXPECT_THAT(*violation, testing::HasSubstr(bound));
+    return false;
+  }
+  return true;
+}
+
+// About half of this world's runs miss it.
 TEST(UntracedSeeds, AFleetIsNormalSoonAfterAFloodBegins) {
-  KNOWN_ISSUE(keeps(71'232'715'973'723'040, "the fleet is normal again in time"));
+  KNOWN_ISSUE(
+      world_keeps(Plan::draw(71'232'715'973'723'040), 32, "the fleet is normal again in time"));
 }
 
 // With the trial forced, these are all that miss it among the first 1,500 seeds.

@@ -17,6 +17,7 @@ struct Route {
   Duration noise{};  // A busy donor takes up to this long for a turn.
   std::size_t fetchers = 1;
   Settings settings{};
+  Urgency urgency{};
 };
 
 // Fetchers that pull endless sequences of full items through one donor's link, in simulated time.
@@ -71,6 +72,7 @@ class Pull {
   Instant turn(std::size_t index) {
     End& end = ends_[index];
     while (end.early.erase(end.first) > 0) ++end.first;
+    end.fetcher.set_urgency(route.urgency);
     Agenda agenda;
     agenda.set_time(now_);
     const auto have = [&](std::uint64_t item) { return end.early.contains(item); };
@@ -156,6 +158,37 @@ TEST(Fetcher, NorDoTheLongTurnsOfABusyDonor) {
   Pull pull({.bits_per_second = 1e9, .noise = 2ms});
   pull.run_for(2s);
   EXPECT_GT(pull.share_of_link(), 0.8);
+}
+
+TEST(Fetcher, NorDoesAHostThatPausesAllTheTime) {
+  Pull pull({.bits_per_second = 1e9, .queue_bytes = 16e6, .noise = 30ms});
+  pull.run_for(1s);
+  EXPECT_GT(pull.share_of_link(), 0.3);
+}
+
+// A path that has just grown longer looks like a queue that no window can remove.
+TEST(Fetcher, GainsOnTheLiveLoadWhateverTheDelay) {
+  constexpr std::size_t kLiveBytesPerSecond = 20'000'000;
+  Pull pull({.bits_per_second = 1e9});
+  for (Instant now; now < Instant(1s); now += 20ms) {
+    pull.route.urgency.note_live_stamp(kLiveBytesPerSecond / 50);
+    pull.route.urgency.observe(/*group_waits=*/false, now);
+  }
+  pull.run_for(1200ms);
+  pull.route.round_trip = 1800us;
+  pull.run_for(100ms);
+  pull.run_for(400ms);
+  EXPECT_GT(pull.bytes_per_second(), 2 * kLiveBytesPerSecond);
+}
+
+TEST(Fetcher, YieldsToNoShortDelayWhileTheGroupWaitsButStillBoundsTheQueue) {
+  Pull pull({.bits_per_second = 1e9, .queue_bytes = 16e6});
+  pull.run_for(1200ms);
+  pull.route.urgency.observe(/*group_waits=*/true, {});
+  pull.route.round_trip = 1800us;
+  pull.run_for(500ms);
+  EXPECT_GT(pull.share_of_link(), 0.9);
+  EXPECT_LT(pull.mean_queue_us(), 12'000);
 }
 
 TEST(Fetcher, FillsALongPathThatLoses) {

@@ -59,7 +59,7 @@ A chunk of 1,344 bytes still travels as two datagrams, uncompressed. Changing th
 - **That a probe is harmless.** At 1 Mbit/s one item takes longer than a heartbeat. Each was probed for before it came, so no answer gave a round trip, and each was asked for 58 times. A copy now counts as a sign of life, and a silence that ends lengthens the next wait.
 - **That only first asks should give samples.** After a burst of losses on a path of 70 ms, a drain had only retries to send. It never ended, and the transfer stood still.
 - **That a forgotten ask is gone.** Its late answer matched a new ask for the same item, which gave too short a base. Such items now give no sample.
-- **That the base can be the least of the last two seconds.** Two fetchers then each count the other's queue as distance. The base now rises only after a whole period at the least window.
+- **That the base can be the least of the last two seconds.** Two fetchers then each count the other's queue as distance. The base now rises only after a whole period at the least window, or one that was over 2 ms slower throughout.
 
 ## What is left
 

@@ -14,6 +14,7 @@ constexpr Duration kMostJitter = 5ms;
 constexpr int kRoundsOfJitter = 4;
 constexpr int kJittersPerSampling = 4;
 constexpr Duration kPeriod = 1s;
+constexpr Duration kMostSharedQueue = 2ms;  // That other transfers keep on the same link.
 constexpr int kBasesPerPeriod = 32;
 // The two balance at a loss of about 6%, on top of the path's own.
 constexpr double kGrowth = 1.125;
@@ -107,7 +108,8 @@ void CongestionWindow::begin_round(Instant now) {
   draining_ = now - period_began_at_ >= period && more_queue_ == 0s;
   if (!draining_) return;
   period_began_at_ = now;
-  if (std::exchange(starved_, true)) base_ = period_least_;
+  const bool is_longer = period_least_ > target() + kMostSharedQueue;
+  if (std::exchange(starved_, true) || is_longer) base_ = period_least_;
   period_least_ = Duration::max();
   period_ = std::min(2 * period_, kPeriod);
 }

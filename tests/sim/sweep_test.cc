@@ -76,13 +76,6 @@ TEST(Sweep, TheSeedsWhoseNeededSlowDiskMustWriteASnapshotKeepEveryOtherPromise) 
   }
 }
 
-// Whether the seed passes. It may miss only that bound.
-bool keeps(std::uint64_t seed, const std::string& bound, const std::string& trial = {}) {
-  const Sweep result = sweep(seed, 1, 1, 1, trial);
-  EXPECT_THAT(result.violations, testing::Each(testing::Pair(seed, testing::HasSubstr(bound))));
-  return result.violations.empty();
-}
-
 // Whether a seed's world passes with each of many kinds of luck. Any change of timing redraws
 // those.
 bool world_keeps(Plan plan, int runs, const std::string& bound) {
@@ -101,12 +94,10 @@ TEST(UntracedSeeds, AFleetIsNormalSoonAfterAFloodBegins) {
       world_keeps(Plan::draw(71'232'715'973'723'040), 32, "the fleet is normal again in time"));
 }
 
-// With the trial forced, these are all that miss it among the first 1,500 seeds.
+// About one in forty of this world's runs misses it.
 TEST(UntracedSeeds, SixFailoversKeepNoShortLeaseAlive) {
-  const auto passes = [](std::uint64_t seed) {
-    return keeps(seed, "failovers keep no lease alive", "repeated failovers");
-  };
-  KNOWN_ISSUE(std::ranges::all_of(std::array{34, 309, 445}, passes));
+  const Plan plan = plan_for(54'496'076'559'810'701, "repeated failovers");
+  KNOWN_ISSUE(world_keeps(plan, 1000, "failovers keep no lease alive"));
 }
 
 TEST(Sweep, ASeedReplaysExactly) {

@@ -448,7 +448,7 @@ Unless its row says otherwise, each was read by someone who did not write it.
 | `Attacks.AnAcceptedLossIsObeyedOnly…` sends this release's order | The assertions are unchanged. Replicas no longer obey 0.5.0's. A second reader found it as strict. |
 | `TestAWaiterWhoseKeyAnotherCallWithdrawsJoinsAgain` is gone | It asserted the rejoin that review-e3 showed to be wrong. `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted` keeps its revoked lease, and the expected failure `TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater` its other case. |
 | `log_tails.py earlier-release` rolls its empty replicas | It demands a refusal for each old replica. After the loss two go back to the old release on empty disks, so they still fetch the new history's snapshot. The old command must be ignored both by new replicas alone and, as before, by one beside two old ones. |
-| `TestAnOvertakenCallLeavesTheKeyToTheOther` expects the held-up call to time out | It asserted the wait without a put that review-f1 showed to be wrong. It still demands that the key is untouched and that the retry wins, and now also that a `Proclaim` stays. |
+| `TestAnOvertakenCallWinsUnlessItWouldUndoAProclaim` replaces `TestAnOvertakenCallLeavesTheKeyToTheOther` | That asserted the wait without a put that review-f1 showed to be wrong, and then the timeout that review-h1 did. Now both calls must keep their place and win, and a `Proclaim` must stay. It no longer demands that a waiting key is untouched. |
 | `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted`, `test_a_thread_that_waited_at_a_condition_takes_no_further_step` | Stricter: the first tries `Lock` too, and the second the default `Condition()` again. |
 | `log_tails.py earlier-release` rolls its empty replicas | It demands a refusal for each old replica. After the loss two go back to the old release on empty disks, so they still fetch the new history's snapshot. |
 | `Laggard.CatchesUpThoughMoreThanSuchAStep…` has segments of the shipped size | Not yet read by another. The same load, disk and bound. With segments of 64 KiB each write took several syncs, so that disk was slower than the log, and caught up only in memory. |

@@ -34,14 +34,13 @@ And a wait that an outage ended failed as `no leader`, which says that nothing h
 **So was the second.** In a03e1f75 a call whose guard failed, since another call had put the key meanwhile, waited without a put for up to `--timeout`. Retries then hardly ever failed (0 and 1 of 300). But an independent test found that such a call put an unlocked key back and got the lock (review-f1), and overwrote its retry's `Proclaim` (review-f4).
 Both fixes let a call put the key after it had begun to wait, and that put undid whatever had happened in between.
 
-**Fix.** A call puts the key once, before it waits. A waiter whose key is deleted fails, as in etcd. An overtaken call puts again at once, unless it has been held up for a fiftieth of `--timeout` and the key exists. Then it fails as `request timed out`, and has changed nothing.
+**Fix.** A call puts the key once, before it waits. A waiter whose key is deleted fails, as in etcd. An overtaken call puts again at once, unless it has been held up for a fiftieth of `--timeout` and the key has another value. Then it fails as `request timed out`, and has changed nothing.
 Its age is the only sign that its caller may have retried: live calls are overtaken too, at a front that is a moment behind. The wait without a put and its timer are gone.
 
 **A wrong belief: that this was a regression from 0.5.0.** The scripts ask whether the retry still waits. A waiter of 0.5.0 does not watch its own key, so it waits on without one, and fails only when its turn comes. With the holder's `Unlock` added to the script, 0.5.0 fails too. We had twice traded safety for a result that no release had.
 
-| story, on a busy machine | 0.5.0 | now |
+| story, on a busy machine | 0.5.0 | 59fa15f6 |
 |---|---|---|
-| d2 `blackhole`, played to the grant | the retry fails, 3 of 3 | it wins, 3 of 3 |
 | d2 `paused` | the retry fails at its turn, 3 of 3 | it fails at once, 6 of 6 |
 | d2 `plain`, cancelled after 0.5 ms: keys lost, of 300 | 8, 31 | 9, 6 |
 | f1 `unlock` | passes | passes, 6 of 6 |
@@ -57,9 +56,12 @@ Its age is the only sign that its caller may have retried: live calls are overta
 | Fail every overtaken call. | Two calls that arrive together, or one after the other at two fronts, both succeed in etcd. |
 | Mark a withdrawal, by a value or by another key. | Users see both, and a marked key can become the leader. |
 
-**Tests.** `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted`, `TestCallsThatArriveTogetherFailWhenTheirKeyIsDeleted`, `TestAnOldCampaignUndoesNoProclaim`, `TestAnOvertakenCallLeavesTheKeyToTheOther`.
+**Tests.** `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted`, `TestCallsThatArriveTogetherFailWhenTheirKeyIsDeleted`, `TestAnOldCampaignUndoesNoProclaim`, `TestAnOvertakenCallWinsUnlessItWouldUndoAProclaim`.
 
-**Cost.** If a commit takes over 100 ms, at the default `--timeout`, one of two calls with one lease that arrive together times out, and must be made again.
+**A third try went too far.** 59fa15f6 failed every held-up call whose key existed. That saved the retry of d2 `blackhole`, which fails in 0.5.0. But an independent test found that a stall of 0.25 s then failed the later of two live `Lock`s, which 0.5.0 grants (review-h1).
+A stall holds both calls up alike. So age now decides only where a put would change the value, and `blackhole` is part of the open case below again.
+
+**Cost.** If a commit takes over 100 ms, at the default `--timeout`, one of two `Campaign`s with one lease and different values that arrive together times out, and must be made again.
 
 **Still open.** A first try that its front reads only after its retry has joined, or just before, looks like a new call. It puts, its cancellation withdraws the key, and the retry fails as `session is expired`, as it does in etcd (`TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater`). If the retry leads by then, the key stays, with the first try's value.
 A withdrawal and a client's deletion leave the same history, so the cluster would have to count the calls that wait with a key.

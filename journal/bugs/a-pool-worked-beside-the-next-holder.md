@@ -111,6 +111,11 @@ A worker that has yet to get a `multiprocessing` lock is cancelled at once, or a
 
 **Test.** `test_a_cancellation_that_a_finalizer_drops_reaches_the_job_once`.
 
+### Still open: a run of finalizers
+
+An independent test (review-h2) found that the next call can be another finalizer, which drops the exception again. When a job lets go of 200 such objects at once, none of their finalizers runs. The job is still cancelled.
+Waiting until no finalizer runs would spare a job that works inside one, so it was not tried. `test_a_cancellation_ends_at_most_one_finalizer` is expected to fail.
+
 ### Still open: locks that are taken in line
 
 `multiprocessing`'s `Value.value` and `Queue.get` call the C `acquire` themselves, before their `try` (review-f3). An exception that became pending during that wait arrives between the two.

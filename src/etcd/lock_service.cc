@@ -98,7 +98,7 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     pb::TxnRequest txn;
     add_compare(txn, key_, pb::Compare::MOD)
         .set_mod_revision(own() != nullptr ? number(own()->revision) : 0);
-    add_put(txn, key_, purpose_ == For::kElection ? request_.value() : "", request_.lease());
+    add_put(txn, key_, value(), request_.lease());
     core_.transact(std::move(txn), std::bind_front(&Contender::on_joined, shared_from_this()),
                    Cluster::Wait::kUntilDecided);
   }
@@ -117,11 +117,13 @@ class Contender final : public Session, public std::enable_shared_from_this<Cont
     look(/*is_fresh=*/false);
   }
 
-  // The caller of a call that was held up may have retried, and its cancellation may be on its way.
-  // A put would overwrite the retry's value, and make the retry's key ours to withdraw.
+  // The caller of a call that was held up may have retried, won and proclaimed since.
   [[nodiscard]] bool may_put_again() const {
-    return !call_->is_over() && (own() == nullptr || Cluster::now() < held_up_at_);
+    const bool overwrites = own() != nullptr && own()->value.view() != value();
+    return !call_->is_over() && (!overwrites || Cluster::now() < held_up_at_);
   }
+
+  [[nodiscard]] Bytes value() const { return purpose_ == For::kElection ? request_.value() : ""; }
 
   [[nodiscard]] const Version* own() const {
     return core_.mirror().find(key_, core_.mirror().revision());

@@ -241,7 +241,7 @@ func deleteUnderTwoCalls(t *testing.T, ctx context.Context, client *clientv3.Cli
 }
 
 // A call's put is held up at its front until its retry waits, or has led and proclaimed.
-func TestAnOvertakenCallLeavesTheKeyToTheOther(t *testing.T) {
+func TestAnOvertakenCallWinsUnlessItWouldUndoAProclaim(t *testing.T) {
 	needsFirewall(t)
 	const timeout = 60 * time.Second
 	c, ctx := startCluster(t), patient(t)
@@ -262,11 +262,14 @@ func TestAnOvertakenCallLeavesTheKeyToTheOther(t *testing.T) {
 		time.Sleep(timeout / 50) // The least that counts as held up.
 		heal()
 		eventually(t, "the first try ended, or put the key", func() bool { return len(first) > 0 || s.version() != before.Version })
-		expect(t, "the key's version", s.version(), before.Version)
-		expectError(t, rpctypes.ErrTimeout)(nil, <-first)
-		if !leads {
+		if leads {
+			expect(t, "the key's version", s.version(), before.Version)
+			expectError(t, rpctypes.ErrTimeout)(nil, <-first)
+		} else {
+			expect(t, "the key's place", must(client.Get(ctx, s.key)).Kvs[0].CreateRevision, before.CreateRevision)
 			must(client.Delete(ctx, "job/holder"))
 			check(<-retry)
+			check(<-first)
 		}
 		must(client.Revoke(ctx, s.lease))
 	}

@@ -412,7 +412,7 @@ from time import sleep
 
 class Batch:
     def __del__(self):
-        pass
+        finalized.append(True)
 
 class Cancelling:
     def __del__(self):
@@ -434,7 +434,7 @@ def spin():
     while True:
         sleep(0.005)
 
-lock, steps, due = threading.Condition(), [], math.inf
+lock, steps, finalized, due = threading.Condition(), [], [], math.inf
 sys.setswitchinterval(60)
 if sys.argv[1] == "worker":
     _run_in_worker_process([], job, Cancelling)
@@ -448,7 +448,17 @@ else:
         witness.submit(interrupter().call, now, spin).exception()
 assert steps == ["caught", "cleaned up"], steps
 assert lock.acquire(False)
+print(len(finalized))
 """
+
+
+@pytest.mark.xfail(
+    reason="a known issue: it is raised again in each finalizer that follows",
+    raises=AssertionError,
+)
+def test_a_cancellation_ends_at_most_one_finalizer() -> None:
+    finalized = subprocess.check_output([sys.executable, "-c", FINALIZERS, "thread"], timeout=120)
+    assert int(finalized) >= 2
 
 
 @pytest.mark.parametrize("kind", ["thread", "worker"])

@@ -28,7 +28,10 @@ The machine has no counters for `perf`. So we counted under Valgrind's `callgrin
 |---|---|---|
 | **An index's bucket is one cache line** | -15% | -7% |
 | A name is struck out of its bucket by a bit; an idle lane's slot is cheaper | -3% | within the noise |
-@EQ@
+| Short names are compared in place, since `memcmp` read into the next, cold line | -2% | within the noise |
+| all three | -20% | -4 to -7% |
+
+Logs of smaller clusters gained too: 10% for `hot-locks` at half its rate, and 6% for `peak-loss` at a fifth. One client's requests took 1.4 to 1.8 µs before and 1.4 to 1.5 after. We replayed no log of records or of large gangs.
 
 **The index.** Linear probing fetched two lines for each lookup. The length of a probe, and of the shift after an erasure, was a branch that no processor can predict. Together that was 22% of the profile, before the prefetches.
 Now a bucket has seven entries, which two vector comparisons search. It counts the entries that overflowed it, and keeps a small filter of their hashes. So an erasure moves nothing, and a search for an absent key almost always ends at once.
@@ -39,7 +42,7 @@ There are 512 shards in place of 1,024, since their headers missed the cache too
 **Followers use no threads while they keep up.** A follower gets 450 slots with each Sync. The old rule gave it threads after 256 slots without a rest, and so in every burst, although a request then costs half as much CPU again.
 Now it has them only when it is 768 slots behind. We first chose 2,048, and then found that a replica which is 1,024 behind is passed over in elections.
 
-We first left out the follower that serves reads, and p99 was 43 ms in one run. It was 16 ms in the next, when that follower used threads as the leader does, and spun for less. Single runs differ by as much, so that is no proof. But clients wait for this follower, so it hurries.
+We first left out the follower that serves reads, and p99 was 43 ms in one run. It was 16 and 27 ms when that follower used threads as the leader does. Single runs differ by as much, so that is no proof. But clients wait for this follower, so it hurries.
 
 **A snapshot's history is encoded on another thread.** The router encoded some seven million changes for each snapshot. And since 9f0c80d8 it had decoded every release in full to see whether that ended a revoked lease, which was 1% of all execution in a cluster's profile.
 The last byte now rules that out. A snapshot of 817 MB takes 119 ms of the router's time, beside the rows that requests save. Its longest pause is 3 ms, when the old history is freed. We did not time the same before.
@@ -48,7 +51,17 @@ That was the only regression that we found. At 19f182bb the replay took 1% longe
 
 ## In a cluster
 
-@CLUSTER@
+`region-churn` with two million preloaded leases, for 8 s with a snapshot, on 32 virtual AMD EPYC cores. **Each row is one run, so only the cores are worth comparing.** No run had a wrong answer.
+All had the limit of 2,048 slots. The final 768 was not timed, and neither was a zone's return.
+
+| | `execution` and `lanes`, cores | the servers' µs an operation | p50; p99, ms |
+|---|---|---|---|
+| 19f182bb | 6.02 | 16.2 | 6.5; 21 |
+| the follower that reads has no threads | 5.16 | 15.7 | 7.3; 43 |
+| it has, and threads spin for 30 µs | 4.85 | 14.5 | 5.8; 16 |
+| it has, and they spin for 100 µs, as in the product | 4.87 | 15.7 | 6.2; 27 |
+
+In the last two rows the leader and the follower that reads took 1.1 to 1.3 cores each, and the other followers 0.8 to 0.9. Before, each replica took 1.1 to 1.4.
 
 ## Wrong guesses
 
@@ -63,7 +76,7 @@ With 4,080 instructions a request, we expected a better compiler to gain a fifth
 | fetching a new claim's rows only once its name is known to be free | 0 | though 44% of acquires are refused |
 | and not fetching those rows at all | +0.5% | they have mostly just been freed |
 | fetching a small group's seats one link earlier | -1.5% | `region-hot`, which has hardly any, "gained" as much |
-@X1@
+| fetching the next bucket of an index too | 0 | 0 to -6% on `region-hot`, in three comparisons; worth a quieter test |
 | the leader takes threads at 48 waiting jobs, not 12, and they spin for 30 µs, not 100 | 4.5 cores against 4.9, in one run each | p99 was 78 ms against 27 |
 
 ## What stands in the way

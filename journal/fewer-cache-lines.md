@@ -35,7 +35,7 @@ Logs of smaller clusters gained too: 10% for `hot-locks` at half its rate, and 6
 
 **The index.** Linear probing fetched two lines for each lookup. The length of a probe, and of the shift after an erasure, was a branch that no processor can predict. Together that was 22% of the profile, before the prefetches.
 Now a bucket has seven entries, which two vector comparisons search. It counts the entries that overflowed it, and keeps a small filter of their hashes. So an erasure moves nothing, and a search for an absent key almost always ends at once.
-There are 512 shards in place of 1,024, since their headers missed the cache too. By our arithmetic an entry takes about 17 bytes in place of 15, which adds under 2% to a lease's memory, and a shard's doubling takes twice as long.
+There are 512 shards in place of 1,024, since their headers missed the cache too. By our arithmetic an entry takes about 18 bytes in place of 15, which adds under 2% to a lease's memory, and a shard's doubling takes twice as long.
 
 **The names' order.** A departed name stayed in its bucket until that was tidied, and tidying read every name's row. The bucket's one line had room for a bitmap, so places are now reused and nothing is tidied.
 

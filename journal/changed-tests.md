@@ -455,3 +455,4 @@ Unless its row says otherwise, each was read by someone who did not write it.
 | `NeededDisk.AReplicaThatIsNeededFinishes…` and `…OnlyJustWrittenInTime…` run at version 4 | Not yet read by another. The assertions are unchanged. At version 5 the call ends before the snapshot that they count, as the three former expected failures beside them show. |
 | the simulator's rule "a log has no holes", and the trust that a restart must find | Not yet read by another. **Weaker by design:** a verified disk may [skip committed slots](slow-followers.md), and is lost if it stops before its snapshot. That loss does not count among the f faults, so a repair must mend it. |
 | `Sweep.TheSeedsWhoseNeededSlowDisk…` replaces `Sweep.CallsEndInTimeThough…` | Not yet read by another. It keeps the assertion, but no longer expects a slow call, which timing now decides. `Shortcut.ASlowReplicaThatHasRestarted…` is that issue's expected failure. |
+| `AtThePeak.EveryBoundHolds` has no excuse for `burst-3` | Stricter: its handover may be 100 ms late, where it could be 1 s. |

@@ -502,3 +502,4 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [snapshots-after-a-view-change](snapshots-after-a-view-change.md): a leader resigned to fetch a snapshot that it did not need, and a laggard finished one that it could not use.
 - [changes-twice-after-finalize](changes-twice-after-finalize.md): an old read moved a stream on, and its pulls then repeated those changes.
 - [promises-that-had-been-narrowed](promises-that-had-been-narrowed.md): an assumption that grew, and expected failures that no known issue named.
+- [repairs-filled-the-sequencers-link](repairs-filled-the-sequencers-link.md): a full link dropped stamps, and their repeated repairs kept it full.

@@ -34,7 +34,8 @@ double CongestionWindow::growth() const {
 }
 
 double CongestionWindow::bytes_per_second() const {
-  return growth() * bytes() / (std::max(base_.value_or(0s), Duration(1us)) / 1.0s);
+  return growth() * bytes() /
+         std::chrono::duration<double>(std::max(base_.value_or(0s), Duration(1us))).count();
 }
 
 Duration CongestionWindow::target() const {

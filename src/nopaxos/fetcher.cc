@@ -76,7 +76,8 @@ void Fetcher::fill_window(std::vector<ItemRequest>& requests, std::uint64_t end,
   path_.window.allow_queue(urgency_.group_waits() ? heartbeat_ : 0s);
   // Where a link cannot carry this least rate, its queue still stays well below a failure timeout.
   const double least_rate = kLeastGain * urgency_.live_bytes_per_second();
-  const double least_bytes = least_rate * (std::min(round_trip(), 2 * heartbeat_) / 1.0s);
+  const double least_bytes =
+      least_rate * std::chrono::duration<double>(std::min(round_trip(), 2 * heartbeat_)).count();
   const auto window =
       static_cast<std::size_t>(std::max(path_.window.bytes(), least_bytes) / mean_bytes_);
   const std::size_t full_request =

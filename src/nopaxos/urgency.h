@@ -15,7 +15,8 @@ class Urgency {
     constexpr Duration kInterval = 20ms;
     group_waits_ = group_waits;
     if (now - counted_from_ < kInterval) return;
-    const double seconds = (now - std::exchange(counted_from_, now)) / 1.0s;
+    const double seconds =
+        std::chrono::duration<double>(now - std::exchange(counted_from_, now)).count();
     const double rate = static_cast<double>(std::exchange(bytes_, 0)) / seconds;
     live_bytes_per_second_ += (rate - live_bytes_per_second_) / 4;
   }

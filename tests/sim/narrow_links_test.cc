@@ -56,6 +56,10 @@ struct Bulk {
   double needed_bits = 0;  // Without the copies.
 };
 
+double seconds_since(TrueTime began, Cluster& cluster) {
+  return std::chrono::duration<double>(cluster.world().now() - began).count();
+}
+
 void narrow(Cluster& cluster, Link::Shape link) {
   for (const ReplicaHost& replica : cluster.replicas()) {
     cluster.world().network.set_link(replica.address(), link);
@@ -90,7 +94,7 @@ TEST_P(NarrowLinks, ACatchUpFillsTheLinkAndLeavesTheGroupItsWrites) {
       cluster.await(writer.acquire(fmt::format("new/{}", written++), {.ttl = 1h}));
       cluster.run_for(5ms);
     }
-    return (written - before) / ((cluster.world().now() - began) / 1.0s);
+    return (written - before) / seconds_since(began, cluster);
   };
   const double usual = writes_a_second_until([&] { return written == 200; });
 
@@ -103,7 +107,7 @@ TEST_P(NarrowLinks, ACatchUpFillsTheLinkAndLeavesTheGroupItsWrites) {
     return std::ranges::all_of(laggards, [&](auto* each) { return each->status().end >= missed; });
   });
 
-  const double took = (cluster.world().now() - began) / 1.0s;
+  const double took = seconds_since(began, cluster);
   EXPECT_GT(meanwhile / usual, 0.9);
   EXPECT_LT(bulk.sent_bits / bulk.needed_bits, 1.1);
   EXPECT_LT(took / (bulk.needed_bits / link.bits_per_second), 1.5);
@@ -140,7 +144,7 @@ TEST(NarrowLinksAndDamage, ThreeRepairsOfASnapshotTakeLittleLongerThanTheLinksNe
 
   const TrueTime began = cluster.world().now();
   cluster.eventually("a disk is repaired", [&] { return cluster.probes()["disk repaired"] > 0; });
-  const double took = (cluster.world().now() - began) / 1.0s;
+  const double took = seconds_since(began, cluster);
   EXPECT_LT(bulk.sent_bits / bulk.needed_bits, 1.1);
   EXPECT_LT(took / (bulk.needed_bits / kLink.bits_per_second), 1.5);
   cluster.settle();

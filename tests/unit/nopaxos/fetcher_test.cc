@@ -50,7 +50,7 @@ class Pull {
   void pause_donor(Duration duration) { turn_at_ = now_ + duration; }
 
   [[nodiscard]] double bytes_per_second() const {
-    return arrived_ * wire::kMaxMessage / (lasted_ / 1.0s);
+    return arrived_ * wire::kMaxMessage / std::chrono::duration<double>(lasted_).count();
   }
   [[nodiscard]] double share_of_link() const {
     return 8 * bytes_per_second() / route.bits_per_second;

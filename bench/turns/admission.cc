@@ -66,7 +66,7 @@ void Admission::serve(const nopaxos::ByPriority<std::uint32_t>& open, Instant no
     enter_stale_line(applicant, applicant.step_aside());
   }
   if (stale_lines_.empty()) stale_credit_ = 0;
-  while (open.ordinary < windows_.ordinary.size()) {
+  while (open.ordinary < window(Priority::kOrdinary)) {
     if (give_stale_turn(open.ordinary, now)) continue;
     if (fresh_line_.empty() || !urgent_line_.empty()) return;
     give_turn(first_of(fresh_line_), Priority::kOrdinary, now);
@@ -110,8 +110,8 @@ void Admission::give_turn(Applicant& applicant, Priority priority, Instant now) 
 
 // Urgent calls hold the ordinary ones back, and so may take their room.
 std::size_t Admission::window(Priority priority) const {
-  const std::size_t urgent = priority == Priority::kUrgent ? windows_.urgent.answers() : 0;
-  return std::max(windows_.ordinary.answers() + urgent, kLeastWindow);
+  if (priority == Priority::kOrdinary) return std::min(windows_.ordinary.size(), credit_);
+  return std::max(windows_.ordinary.answers() + windows_.urgent.answers(), kLeastWindow);
 }
 
 std::size_t Admission::stale_window() const {

@@ -32,6 +32,7 @@ class Admission final : public client::Turns {
     return !urgent_line_.empty() || !fresh_line_.empty();
   }
 
+  void note_credit(std::uint32_t calls) override { credit_ = calls > 0 ? calls : SIZE_MAX; }
   void note_round_trip(Duration round_trip) override;
   void note_answer(Priority priority, Duration advised_wait, Instant now) override;
   void note_write(Duration took, Instant now) override;
@@ -62,6 +63,7 @@ class Admission final : public client::Turns {
   Line fresh_line_;
   std::map<Instant, Line> stale_lines_;  // By their deadlines, roughly. Some may be empty.
   nopaxos::ByPriority<const Applicant*> has_turn_;
+  std::size_t credit_ = SIZE_MAX;  // For ordinary calls.
   Duration least_round_trip_{};
   std::int64_t stale_credit_ = 0;              // In answers.
   std::array<Duration, 2> shortest_writes_{};  // Of this span, and of the one before.

@@ -47,6 +47,9 @@ type dispatcher struct {
 	isNewcomer         bool               // It has never been welcomed.
 	hedge              hedge
 	urgentCalls        int
+	upkeepCalls        int
+	credit             credit  // Rule 15.
+	pacedFrom          Instant // As sentAt, but it outlasts startOver.
 	checkInAt          Instant // Rule 7.
 	checkIns           int     // Unanswered ones, in this lap.
 
@@ -129,6 +132,7 @@ func (d *dispatcher) call(body []byte, urgent bool, onAnswer func(result)) uint6
 func (d *dispatcher) callForUpkeep(body []byte, onAnswer func(result)) uint64 {
 	id := d.call(body, false, onAnswer)
 	d.find(id).lane = laneUpkeep
+	d.upkeepCalls++
 	return id
 }
 
@@ -142,6 +146,8 @@ func (d *dispatcher) remove(id uint64) *pendingCall {
 	removed.ended = true
 	if removed.lane&laneUrgent != 0 {
 		d.urgentCalls--
+	} else if removed.lane == laneUpkeep {
+		d.upkeepCalls--
 	}
 	for d.ended++; len(d.calls) > 0 && d.calls[0].ended; d.ended-- {
 		d.calls[0], d.calls = nil, d.calls[1:]
@@ -200,6 +206,7 @@ func (d *dispatcher) setKnown(known knownFrontends) {
 // receive takes the plaintext of a datagram. Its source address is only a hint.
 func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) {
 	echo, newest, routed, unaskedRoute, proven := never, false, false, false, false
+	var given credit
 	for _, message := range decodeEach[toClient](messages) {
 		switch message := message.(type) {
 		case advice:
@@ -210,6 +217,8 @@ func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) 
 			}
 		case crowded:
 			d.crowded = d.crowded || newest
+		case credit:
+			given = message
 		case route:
 			routed = newest && d.frontends.follow(message) // Rule 7.
 			unaskedRoute = len(d.calls) == 0
@@ -237,6 +246,7 @@ func (d *dispatcher) receive(messages []byte, from netip.AddrPort, now Instant) 
 		}
 	}
 	if newest {
+		d.credit = given
 		d.planCheckIn(unaskedRoute, now)
 	}
 }

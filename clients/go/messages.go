@@ -22,7 +22,7 @@ type (
 // A nil stands for a message that only operators or the gateway use.
 var variants = map[reflect.Type][]any{
 	typeOf[toFrontend](): {call{}, preamble{}, pull{}},
-	typeOf[toClient]():   {certificate{}, answer{}, deferral{}, advice{}, route{}, members{}, fallbacks{}, pulled{}, crowded{}},
+	typeOf[toClient]():   {certificate{}, answer{}, deferral{}, advice{}, route{}, members{}, fallbacks{}, pulled{}, crowded{}, credit{}},
 	typeOf[request](): {write{}, register{}, goodbye{}, get{}, list{}, validate{}, nil, watch{}, registerHolder{}, keepAlive{}, readRange{},
 		nil, inspect{}, nil, readGang{}, nil, recordRead{}},
 	typeOf[operation](): {renew{}, acquire{}, acquireAll{}, confirm{}, release{}, transfer{},

@@ -175,6 +175,7 @@ func TestDatagramVectors(t *testing.T) {
 		"advice":   advice{Echo: 1_000_000, Wait: 10_000},
 		"route":    route{300, at("10.0.0.1"), []endpoint{at("10.0.0.1"), at("::1")}},
 		"crowded":  crowded{},
+		"credit":   credit{Pace: 50_000, Calls: 300},
 		"members":  members{[]uint8{0, 2, 6}},
 		"fallbacks": fallbacks{[]endpoint{at("10.0.0.1")}, []endpoint{at("::1")},
 			[]zoneRoute{{"a", []endpoint{at("10.0.0.1")}}}},

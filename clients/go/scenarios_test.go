@@ -154,5 +154,8 @@ func (a arguments) datagram() (datagram []byte) {
 		add(certificate{Votes: []vote{{Replica: 0}, {Replica: 1}}})
 		add(answer{id, string(encode[result](released{}))})
 	}
+	if a["pace"] != "" {
+		add(credit{Pace: a.time("pace")})
+	}
 	return datagram
 }

@@ -202,9 +202,9 @@ func (s *session) letOut() {
 			if s.now >= w.flowsUntil && w.taken <= maxBatch { // A stream's writes may still be out, as urgent ones.
 				w.widening = 0
 			}
-			w.letOutBatch(s.isOverRate(), s.start)
+			w.letOutBatch(s.isOverRate(), s.dispatcher.hasCredit, s.start)
 		}
-		w.letOutStream(s.now, s.start)
+		w.letOutStream(s.now, s.dispatcher.hasCredit, s.start)
 		w.letOutBesideBatch(s.start)
 	}
 }

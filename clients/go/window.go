@@ -166,20 +166,21 @@ func (w *window) makeUrgent(t *task) {
 
 func (w *window) letOutUrgent() *task { return w.letOut(w.urgent.takeFirst(), leftAlone) }
 
-func (w *window) letOutBatch(overRate bool, start func(*task)) {
+// A batch always has its first task, whose answer brings the next credit.
+func (w *window) letOutBatch(overRate bool, hasCredit func() bool, start func(*task)) {
 	budget := int64(leastBudget)
 	if 2*w.work > budget && !overRate {
 		budget = least(2*w.work, mostBudget)
 	}
-	for w.work = 0; w.waiting() > 0 && w.taken < maxBatch && w.work < budget; {
+	for w.work = 0; w.waiting() > 0 && w.taken < maxBatch && w.work < budget && (w.work == 0 || hasCredit()); {
 		t := w.letOut(w.firstOrdinary(), leftInBatch)
 		w.work += t.work
 		start(t)
 	}
 }
 
-func (w *window) letOutStream(now Instant, start func(*task)) {
-	for now < w.flowsUntil && w.waiting() > 0 && w.taken < maxBatch+w.widening {
+func (w *window) letOutStream(now Instant, hasCredit func() bool, start func(*task)) {
+	for now < w.flowsUntil && w.waiting() > 0 && w.taken < maxBatch+w.widening && hasCredit() {
 		t := w.firstOrdinary()
 		if t.work > mostWorkInAStream {
 			return

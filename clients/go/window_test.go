@@ -461,3 +461,22 @@ func TestAReleaseWaitsThoughTheBacklogIsFull(t *testing.T) {
 	c.session.do(func() { c.session.giveBack([]Handle{{}}) })
 	c.awaitQueues(0, maxQueued+1)
 }
+
+func TestABatchKeepsWithinTheFrontendsCreditAndAlwaysHasOneRequest(t *testing.T) {
+	c := answeringByHand(t)
+	c.session.do(func() {
+		c.session.dispatcher.credit.Calls = 2
+		c.session.giveBack(make([]Handle, 5))
+	})
+	first, second := c.next(), c.next()
+	c.awaitQueues(0, 3)
+	c.session.do(func() {
+		c.session.dispatcher.credit.Calls = 1
+		c.session.submit(newWrite(handOff{}))
+	})
+	c.next()
+	c.answer(first, released{})
+	c.answer(second, released{})
+	c.next()
+	c.awaitQueues(0, 2)
+}

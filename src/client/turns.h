@@ -64,6 +64,7 @@ class Turns {
   virtual void serve(const nopaxos::ByPriority<std::uint32_t>& open, Instant now) = 0;
   [[nodiscard]] virtual bool has_line() const = 0;
 
+  virtual void note_credit(std::uint32_t calls) = 0;  // As in nopaxos::Credit.
   virtual void note_round_trip(Duration round_trip) = 0;
   virtual void note_answer(nopaxos::Priority priority, Duration advised_wait, Instant now) = 0;
   virtual void note_write(Duration took, Instant now) = 0;

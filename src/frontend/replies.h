@@ -10,13 +10,15 @@
 namespace tidelock::frontend {
 
 // Packs the messages for each connection into datagrams, and begins each datagram with the Advice
-// and, if the client needs one, a Route. Messages wait for flush().
+// and, if the client needs one, a Route. In an overload it ends each with the Credit. Messages wait
+// for flush().
 class Replies {
  public:
   Replies(Outlet& outlet, nopaxos::Endpoint self, std::size_t route_length)
       : outlet_(outlet), self_(std::move(self)), route_length_(route_length) {}
 
   void set_advice(Duration wait, bool crowded, Instant now);  // For the datagrams from now on.
+  void set_credit(const nopaxos::Credit& credit);             // Likewise.
   void set_in_service(const nopaxos::InService& in_service);
   void set_sequencers(std::vector<nopaxos::Endpoint> sequencers);  // For the Fallbacks.
   void set_zones(ZoneMap zones) { zones_ = std::move(zones); }
@@ -57,6 +59,7 @@ class Replies {
   Instant now_;
   nopaxos::Micros wait_{};
   bool crowded_ = false;
+  Bytes credit_;  // Encoded, or empty if there is no limit.
   nopaxos::InService in_service_;
   std::vector<nopaxos::Endpoint> last_in_service_;  // The last such list that was not empty.
   std::vector<nopaxos::Endpoint> sequencers_;

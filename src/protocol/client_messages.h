@@ -63,6 +63,8 @@ inline constexpr Micros kMaxTimestamp{std::int64_t{1} << 52};
 // TTL of 3 s has at least five tries at each renewal.
 inline constexpr Micros kMaxWait = 100ms;
 inline constexpr Micros kMaxDeferral = 200ms;
+// A pace holds back only calls that keep no lease, and leaves them several tries before a timeout.
+inline constexpr Micros kMaxPace = 1s;
 // Frontends drop a datagram with more, so that one datagram can cause only so much work.
 inline constexpr std::size_t kMaxCallsPerDatagram = 64;
 
@@ -131,8 +133,16 @@ struct Deferral {
 // Follows the Advice while the frontend has no spare capacity.
 struct Crowded {};
 
+// What a connection may send of ordinary calls while the frontend is overloaded. It follows all
+// other messages, since a client before release 0.6.0 stops reading at it. An Advice with no Credit
+// in its datagram lifts both limits.
+struct Credit {
+  Micros pace{};            // The least time between two datagrams.
+  std::uint32_t calls = 0;  // The most that may be open. With zero, there is no such limit.
+};
+
 using ToFrontend = std::variant<Call, Preamble, Pull>;
-using ToClient =
-    std::variant<Certified, Answer, Deferral, Advice, Route, Members, Fallbacks, Pulled, Crowded>;
+using ToClient = std::variant<Certified, Answer, Deferral, Advice, Route, Members, Fallbacks,
+                              Pulled, Crowded, Credit>;
 
 }  // namespace tidelock::nopaxos

@@ -161,6 +161,7 @@ TEST(Protocol, Messages) {
                               {"advice", Advice{1s, 10ms}},
                               {"route", Route{{300}, v4, {v4, v6}}},
                               {"crowded", Crowded{}},
+                              {"credit", Credit{50ms, 300}},
                               {"members", Members{{0, 2, 6}}},
                               {"fallbacks", Fallbacks{{v4}, {v6}, {{"a", {v4}}}}}});
 }

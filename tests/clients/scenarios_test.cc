@@ -59,6 +59,7 @@ class Arguments {
       add(Certified{{.votes = {{.replica = 0}, {.replica = 1}}}});
       add(Answer{{id}, wire::encode<leases::Result>(leases::Released{})});
     }
+    if (values_.contains("pace")) add(Credit{time("pace")});
     return bytes;
   }
 

@@ -266,6 +266,26 @@ TEST_F(OverloadedGroup, ServesASharedSocketAtFullSpeedAndThenItsFreshCallsFirst)
   EXPECT_GT(figures.done, 8000);
 }
 
+// It executes 1,000 calls a second, and has 2,000 clients.
+struct CrowdOfSockets : Resending, testing::WithParamInterface<int> {
+  CrowdOfSockets()
+      : Resending({.execute = 1ms}, {.group = {3},
+                                     .min_retry = 3ms,
+                                     .min_unanswered_slots = 2,
+                                     .flow = {.window = {32, 32}}}) {}
+};
+INSTANTIATE_TEST_SUITE_P(ClientsOnEach, CrowdOfSockets, testing::Values(1, 20));
+
+TEST_P(CrowdOfSockets, TwiceTheCapacityCompletesNoLess) {
+  connect(2000 / GetParam(), GetParam(), 0, 5s);
+  for (SharedSocket& socket : sockets) socket.write_ordinarily(leases::SetValue{});
+  measure(2000, 10s);
+  measure(2000, 10s);
+  fmt::print("{} done, with {} datagrams and {} copies\n", figures.done, figures.datagrams,
+             figures.copies);
+  EXPECT_GT(figures.done, 9500);
+}
+
 // Most clients have a backlog when their next call comes.
 TEST_F(OverloadedGroup, CompletesABurstAndLetsAClientsFreshCallsPassItsBacklog) {
   connect(1, 5000, 0, 1s);

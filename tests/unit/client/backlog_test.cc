@@ -39,6 +39,23 @@ TEST_F(AfterAnOutage, FreshRequestsAndReleasesPassABacklogThatWaitsForSpareCapac
   EXPECT_EQ(count(Outcome::kDone), 40);
 }
 
+TEST(Credit, RequestsBeyondItWaitInTheClientAndTimeOutThereUnsent) {
+  World world;
+  world.service.credit = {1s, 2};
+  World::User& user = world.user();
+  std::vector<Later<Reply>> writes;
+  while (writes.size() < 40) writes.push_back(user.write(leases::SetValue{}));
+  world.run_for(1500ms);
+  EXPECT_EQ(user.calls.ordinary.size(), 2);
+
+  world.run_until([&] { return user.client.idle(); });
+  const std::size_t done = std::ranges::count_if(
+      writes, [](const Later<Reply>& each) { return (*each)->outcome == Outcome::kDone; });
+  EXPECT_LE(done, 12);
+  EXPECT_EQ(user.calls.ordinary.size(), done) << "none needed a Resolve";
+  EXPECT_EQ((*writes.back())->outcome, Outcome::kNotExecuted);
+}
+
 TEST_F(AfterAnOutage, ABacklogThatGetsNoCapacityIsNotExecuted) {
   world.service.crowded = true;
   lose_service_for(2s);

@@ -70,6 +70,7 @@ class Service : private nopaxos::OutputSink {
     std::vector<nopaxos::Request> requests;
     advice_ = calls.advice(advised_wait);
     if (crowded) wire::put<nopaxos::ToClient>(advice_, nopaxos::Crowded{});
+    if (credit) wire::put<nopaxos::ToClient>(advice_, *credit);
     ++slot_;
     for (const nopaxos::Call& call : calls.calls) {
       if (has_room_for(call.body)) {
@@ -102,6 +103,7 @@ class Service : private nopaxos::OutputSink {
 
   nopaxos::Micros advised_wait = 4ms;
   bool crowded = false;
+  std::optional<nopaxos::Credit> credit;
   bool sends_notices = true;
   bool sends_members = true;                   // A frontend of release 0.2.0 does not.
   std::uint32_t room_for_groups = UINT32_MAX;  // A client's keep-alives for later ones are refused.

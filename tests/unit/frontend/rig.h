@@ -163,6 +163,7 @@ class Rig : public testing::Test, private Outlet {
   std::map<nopaxos::ConnectionId, nopaxos::Advice> advice;
   std::map<nopaxos::ConnectionId, Duration> deferred_for;
   bool crowded = false;
+  nopaxos::Credit credit;
   std::optional<nopaxos::Members> members;
   std::optional<nopaxos::Fallbacks> fallbacks;
   std::optional<nopaxos::Route> route;
@@ -202,8 +203,10 @@ class Rig : public testing::Test, private Outlet {
                           [&](nopaxos::Advice& it) {
                             advice[connection] = it;
                             crowded = false;
+                            credit = {};
                           },
                           [&](nopaxos::Crowded) { crowded = true; },
+                          [&](nopaxos::Credit& it) { credit = it; },
                           [&](nopaxos::Route& it) { route = it; },
                           [&](nopaxos::Members& it) { members = it; },
                           [&](nopaxos::Fallbacks& it) { fallbacks = it; }};

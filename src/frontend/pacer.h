@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <limits>
+
+#include "frontend/backlog.h"
+#include "protocol/client_messages.h"
+
+namespace tidelock::frontend {
+
+// Sets the Credit that a frontend gives each connection, so that an overload waits in the clients.
+// A request costs nothing there, shares its datagram with those that follow it, and needs no
+// Resolve if it times out. The Credit follows the frontend's two queues and has no other memory, so
+// it ends as soon as they drain. See journal/credit-for-clients.md.
+class Pacer {
+ public:
+  // The host took this long to read all that had been waiting at its socket.
+  void note_socketful(Duration took) { socketfuls_ = {took, socketfuls_[0]}; }
+  void note_caught_up() { socketfuls_ = {}; }
+
+  [[nodiscard]] nopaxos::Credit credit(const Backlog::Round& round) const {
+    // One long socketful is only a stall of this thread.
+    const Duration in_socket = std::max(std::ranges::min(socketfuls_) - kHarmlessInSocket, 0ns);
+    const Duration pace = kPacePerSocketWait * in_socket + kPacePerRound * round.length;
+    if (pace < kLeastPace) return {};
+    nopaxos::Credit credit{std::min(std::chrono::floor<nopaxos::Micros>(pace), nopaxos::kMaxPace)};
+    if (round.length >= kLongRound) {
+      credit.calls = static_cast<std::uint32_t>(
+          std::clamp<std::uint64_t>(round.units_per_second_each * kCreditLasts / 1s, 1,
+                                    std::numeric_limits<std::uint32_t>::max()));
+    }
+    return credit;
+  }
+
+ private:
+  // Due renewals wait in the socket too, and it sheds from about 35 ms. So its queue must stay a
+  // small part of the pace. They pass the backlog, where a wait only must not draw copies.
+  static constexpr int kPacePerSocketWait = 8;
+  static constexpr int kPacePerRound = 2;
+  static constexpr Duration kHarmlessInSocket = 5ms;
+  static constexpr Duration kLeastPace = 10ms;  // A client's own spacing reaches that.
+  // The backlog may hold this much work, which is far from any call's timeout.
+  static constexpr Duration kCreditLasts = 250ms;
+  static constexpr Duration kLongRound = 50ms;
+
+  std::array<Duration, 2> socketfuls_{};  // The last two.
+};
+
+}  // namespace tidelock::frontend

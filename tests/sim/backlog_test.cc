@@ -1,6 +1,5 @@
 // Followers that fall behind, because their disks hang or their links are narrow.
 #include "sim/story.h"
-#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -26,7 +25,7 @@ TEST(Backlog, AFollowerWhoseDiskHangsKeepsLittleOfTheLogInMemory) {
   }
   cluster.run_for(1s);
   ASSERT_LT(entries_in_memory(cluster.follower(0)), kWrites / 2);
-  KNOWN_ISSUE(entries_in_memory(cluster.follower(3)) < kWrites / 2);
+  EXPECT_LT(entries_in_memory(cluster.follower(3)), kWrites / 2);
 }
 
 bool catches_up_over_narrow_links(std::uint64_t bytes_per_second) {
@@ -45,8 +44,8 @@ bool catches_up_over_narrow_links(std::uint64_t bytes_per_second) {
 }
 
 TEST(Backlog, CatchingUpSlowsDownToWhatTheLinksCarry) {
-  ASSERT_TRUE(catches_up_over_narrow_links(100 << 10));
-  KNOWN_ISSUE(catches_up_over_narrow_links(nopaxos::Settings{}.catch_up_bytes_per_second));
+  EXPECT_TRUE(catches_up_over_narrow_links(100 << 10));
+  EXPECT_TRUE(catches_up_over_narrow_links(nopaxos::Settings{}.catch_up_bytes_per_second));
 }
 
 }  // namespace

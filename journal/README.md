@@ -82,6 +82,7 @@ Entries from before release 0.5.0 use [older words](layout-and-names.md#old-word
 - [yielding-to-the-voters](yielding-to-the-voters.md): what a lost zone's slow seconds consist of, and which background work gives way.
 - [short-paths](short-paths.md): how acquires, releases and expiries came to take half the instructions.
 - [one-credit-window](one-credit-window.md): the frontends' credit, a limit only on floods, and the first attempt, which floods and jitter harmed.
+- [credit-for-clients](credit-for-clients.md): why more load completed less with many sockets, and the pace and credit that keep an overload in the clients.
 - [short-answers](short-answers.md): why a `get` of a name with many holders gives only the first few, and needs no new request.
 - [restore-on-all-cores](restore-on-all-cores.md): what a restart with ten million leases waits for, and why replicas take turns at snapshots.
 - [execution-cost](execution-cost.md): what a prefetch costs in a virtual machine, and what did and did not make a request cheaper.

@@ -462,6 +462,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 - [checks-excused-late-handovers](checks-excused-late-handovers.md): four checks allowed more than P8a does.
 - [tests-left-the-shipped-timeout](tests-left-the-shipped-timeout.md): tests of real processes ran only with a failure timeout of 1 s.
+- [more-load-completed-less](more-load-completed-less.md): an overload waited at the frontends, where it drew copies, deferrals and `Resolve`s.
 - [a-full-network-stays-full](a-full-network-stays-full.md): after a burst, the clients' copies keep a network's queue full (open).
 - [two-false-alarms-of-the-simulator](two-false-alarms-of-the-simulator.md): two checks were stricter than their promises.
 - [a-sweep-of-fresh-seeds](a-sweep-of-fresh-seeds.md): no wrong answer, and a leader that was stuck in a rebuild.

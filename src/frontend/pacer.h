@@ -16,13 +16,20 @@ namespace tidelock::frontend {
 // it ends as soon as they drain. See journal/credit-for-clients.md.
 class Pacer {
  public:
-  // The host took this long to read all that had been waiting at its socket.
+  // A weighted majority vote finds a host that sends over a quarter of the datagrams.
+  void note_datagram(const Host& sender) {
+    if (lead_ == 0) busiest_ = sender;
+    lead_ = sender == busiest_ ? std::min(lead_ + 3, 2 * kClearLead) : lead_ - 1;
+  }
+  // It took this long to read all that had been waiting at the socket.
   void note_socketful(Duration took) { socketfuls_ = {took, socketfuls_[0]}; }
   void note_caught_up() { socketfuls_ = {}; }
 
   [[nodiscard]] nopaxos::Credit credit(const Backlog::Round& round) const {
-    // One long socketful is only a stall of this thread.
-    const Duration in_socket = std::max(std::ranges::min(socketfuls_) - kHarmlessInSocket, 0ns);
+    // One long socketful is only a stall of this thread. And if one host fills the socket, a pace
+    // would only give it the others' room.
+    const Duration in_socket =
+        lead_ < kClearLead ? std::max(std::ranges::min(socketfuls_) - kHarmlessInSocket, 0ns) : 0ns;
     const Duration pace = kPacePerSocketWait * in_socket + kPacePerRound * round.length;
     if (pace < kLeastPace) return {};
     nopaxos::Credit credit{std::min(std::chrono::floor<nopaxos::Micros>(pace), nopaxos::kMaxPace)};
@@ -44,8 +51,11 @@ class Pacer {
   // The backlog may hold this much work, which is far from any call's timeout.
   static constexpr Duration kCreditLasts = 250ms;
   static constexpr Duration kLongRound = 50ms;
+  static constexpr int kClearLead = 64;
 
   std::array<Duration, 2> socketfuls_{};  // The last two.
+  Host busiest_{};
+  int lead_ = 0;
 };
 
 }  // namespace tidelock::frontend

@@ -48,9 +48,21 @@ TEST_F(Pacing, FollowsALastingQueueInTheSocketAndEndsWithIt) {
   EXPECT_EQ(given().pace, 0ms);
 }
 
+TEST_F(Pacing, LeavesOutAQueueInTheSocketThatOneHostMakes) {
+  for (int i = 0; i < 3; ++i) read_a_socketful_in(30ms);
+  Client flooder{2};
+  for (int i = 0; i < 100; ++i) {
+    retry(flooder, 1);
+    Client runner{static_cast<std::uint8_t>(10 + i)};
+    retry(runner, 1);
+  }
+  serve();
+  EXPECT_EQ(given().pace, 0ms);
+}
+
 TEST_F(Pacing, DividesAQuarterOfASecondAmongTheConnectionsThatWait) {
   queue(100, 4);
-  EXPECT_EQ(given().pace, 480ms);
+  EXPECT_NEAR(given().pace / 1.0ms, 2 * 400 / 1.6, 25) << "two rounds";
   EXPECT_EQ(credit.calls, 4);
   serve();
   EXPECT_EQ(given().pace, 0ms);

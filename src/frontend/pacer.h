@@ -25,7 +25,10 @@ class Pacer {
   void note_socketful(Duration took) { socketfuls_ = {took, socketfuls_[0]}; }
   void note_caught_up() { socketfuls_ = {}; }
 
-  [[nodiscard]] nopaxos::Credit credit(const Backlog::Round& round) const {
+  [[nodiscard]] nopaxos::Credit credit(Backlog::Round round, Instant now) {
+    // A burst at an idle frontend meets a rate that has yet to grow, and drains far sooner.
+    backlog_since_ = round.length > 0ns ? std::min(backlog_since_, now) : kNever;
+    round.length = std::min(round.length, now - std::min(backlog_since_, now));
     // One long socketful is only a stall of this thread. And if one host fills the socket, a pace
     // would only give it the others' room.
     const Duration in_socket =
@@ -54,6 +57,7 @@ class Pacer {
   static constexpr int kClearLead = 64;
 
   std::array<Duration, 2> socketfuls_{};  // The last two.
+  Instant backlog_since_ = kNever;
   Host busiest_{};
   int lead_ = 0;
 };

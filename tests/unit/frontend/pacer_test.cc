@@ -62,6 +62,10 @@ TEST_F(Pacing, LeavesOutAQueueInTheSocketThatOneHostMakes) {
 
 TEST_F(Pacing, DividesAQuarterOfASecondAmongTheConnectionsThatWait) {
   queue(100, 4);
+  run_for(10ms);
+  EXPECT_EQ(given().pace, 20ms) << "it may be only a burst";
+  EXPECT_EQ(credit.calls, 0);
+  run_for(300ms);
   EXPECT_NEAR(given().pace / 1.0ms, 2 * 400 / 1.6, 25) << "two rounds";
   EXPECT_EQ(credit.calls, 4);
   serve();
@@ -71,6 +75,7 @@ TEST_F(Pacing, DividesAQuarterOfASecondAmongTheConnectionsThatWait) {
 
 TEST_F(Pacing, OneHostsBacklogLimitsNobodysCalls) {
   queue(1, 5000);
+  run_for(300ms);
   EXPECT_LE(given().pace, 80ms) << "two of that host's turns";
   EXPECT_EQ(credit.calls, 0);
 }
@@ -85,6 +90,7 @@ TEST_F(Pacing, KeepsTheCallsOfClientsThatKeepThePace) {
 // The rig checks the size of each datagram.
 TEST_F(Pacing, FitsBesideTheLargestAnswer) {
   queue(100, 4);
+  run_for(300ms);
   EXPECT_GT(given(Bytes(nopaxos::kMaxOutputBody, 'x')).pace, 0ms);
 }
 

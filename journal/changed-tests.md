@@ -448,4 +448,3 @@ Unless its row says otherwise, each was read by someone who did not write it.
 | `Attacks.AnAcceptedLossIsObeyedOnly…` sends this release's order | The assertions are unchanged. Replicas no longer obey 0.5.0's. A second reader found it as strict. |
 | `TestAWaiterWhoseKeyAnotherCallWithdrawsJoinsAgain` is gone | It asserted the rejoin that review-e3 showed to be wrong. `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted` keeps its revoked lease, and the expected failure `TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater` its other case. |
 | `log_tails.py earlier-release` rolls its empty replicas | It demands a refusal for each old replica. After the loss two go back to the old release on empty disks, so they still fetch the new history's snapshot. |
-| `Overload.ABusyProxyIsSoonNormal…` and `Overload.AFleetSendsLittleMore…` | Stricter: both were expected to fail, and pass with [the clients' credit](credit-for-clients.md). |

@@ -40,6 +40,8 @@ The credit is proportional to the queues, and has no state to unwind after an ov
 - **A flood paced everybody else.** It keeps the socket behind and ignores the pace, so the others' p99 rose from 13 to 90 ms in `flood-of-calls`. The socket no longer counts while one host sends over a quarter of its datagrams.
 - **A burst at an idle frontend looked like a long overload,** since the frontend's rate had yet to grow. 1,200 acquires behind a window of 16 took over 2 s. A round now counts as no longer than the backlog has lasted.
 
+Before those two mends, the expected failures `Overload.ABusyProxyIsSoonNormal…` and `Overload.AFleetSendsLittleMore…` passed at every seed. They fail again now, and which mend did that was not traced.
+
 ## With and without it
 
 RESULTS

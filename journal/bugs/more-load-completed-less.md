@@ -9,4 +9,3 @@
 **Fix.** An overloaded frontend gives each connection [a credit](../credit-for-clients.md): a pace, and a number of open calls.
 
 **Tests.** `CrowdOfSockets.*`, `Pacing.*`, `Credit.*`, the scenarios of rule 15 in both languages, and `TestABatchKeepsWithinTheFrontendsCredit…`.
-`Overload.ABusyProxyIsSoonNormal…` and `Overload.AFleetSendsLittleMore…` were expected to fail, and now pass.

@@ -252,7 +252,7 @@ struct CrowdOfSockets : Resending {
 
   // As a share of the capacity, once the first requests have begun to time out.
   double completed_at_twice_the_capacity(std::uint16_t count, std::size_t clients_each) {
-    connect(count, clients_each, 0, 5s);
+    connect(count, clients_each, 0, 8s);
     for (SharedSocket& socket : sockets) socket.write_ordinarily(leases::SetValue{});
     measure(2000, 10s);
     measure(2000, 10s);
@@ -271,8 +271,8 @@ TEST_F(CrowdOfSockets, LoneOnesKeepTheGroupAtItsCapacity) {
 }
 
 // No credit is below one call, so each call waits for all the other clients'.
-TEST_F(CrowdOfSockets, SoDoAsManyAsItServesInTwoSeconds) {
-  const double completed = completed_at_twice_the_capacity(2000, 1);
+TEST_F(CrowdOfSockets, SoDoAsManyAsItServesInFourSeconds) {
+  const double completed = completed_at_twice_the_capacity(4000, 1);
   KNOWN_ISSUE(completed > 0.95);
 }
 

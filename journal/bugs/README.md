@@ -227,7 +227,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Disks and histories
 
-- [a-slow-followers-backlog](a-slow-followers-backlog.md): **open.** Nothing bounds a follower's unwritten log by memory or by the time to write it.
+- [a-slow-followers-backlog](a-slow-followers-backlog.md): nothing bounded a follower's unwritten log by memory or by the time to write it.
 - [bulk-transfers-filled-the-links](bulk-transfers-filled-the-links.md): catching up and repairs had no congestion control.
 - [a-second-loss-went-back](a-second-loss-went-back.md): a second `accept-loss` overwrote the best disk.
 - [an-abandoned-loss-stopped-elections](an-abandoned-loss-stopped-elections.md): one replaced disk kept the others from electing a leader.
@@ -320,7 +320,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Failure detection
 
-- [a-returning-standby-complained-too-soon](a-returning-standby-complained-too-soon.md): **open.** A standby took "not probed yet" for "serves no frontend".
+- [a-returning-standby-complained-too-soon](a-returning-standby-complained-too-soon.md): a standby took "not probed yet" for "serves no frontend".
 - [a-long-min-retry](a-long-min-retry.md): **open.** A `min_retry` of 1 s outlasts the timeouts that wait for the retry.
 - [an-exit-that-never-happened](an-exit-that-never-happened.md): a sequencer that ran was said to have exited.
 - [reads-that-voided-challenges](reads-that-voided-challenges.md): an idle spare made a controller look silent.

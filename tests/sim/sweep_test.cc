@@ -67,15 +67,13 @@ TEST(Sweep, TheSeedWhoseSequencerNeedsAVerySlowDiskKeepsEveryOtherPromise) {
               testing::Each(testing::Pair(kSeed, testing::HasSubstr("a call was slow"))));
 }
 
-TEST(Sweep, CallsEndInTimeThoughANeededSlowDiskMustWriteASnapshot) {
-  bool in_time = true;
+// Any change of timing decides whether the slow disk's WAL is full when it is needed, and so
+// whether it may skip. So only stories judge the slow call.
+TEST(Sweep, TheSeedsWhoseNeededSlowDiskMustWriteASnapshotKeepEveryOtherPromise) {
   for (const std::uint64_t seed : {9'400'154, 940'004'567}) {
-    const Sweep result = sweep(seed, 1, 1, 1, std::string(kMatrixTrial));
-    ASSERT_THAT(result.violations,
+    EXPECT_THAT(sweep(seed, 1, 1, 1, std::string(kMatrixTrial)).violations,
                 testing::Each(testing::Pair(seed, testing::HasSubstr("a call was slow"))));
-    in_time = in_time && result.violations.empty();
   }
-  KNOWN_ISSUE(in_time);
 }
 
 // Whether the seed passes. It may miss only that bound.

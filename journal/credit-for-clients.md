@@ -44,12 +44,30 @@ Before those two mends, the expected failures `Overload.ABusyProxyIsSoonNormal�
 
 ## With and without it
 
-RESULTS
+The final code ran in turn with and without its `Credit`, with 7 s of warm-up and 5 s measured. The host took 1.2% and 3.2% of the first pair's time, and under 0.2% of the others'.
+
+| | without | with |
+|---|---|---|
+| completed, thousands a second | 190, 332, 349 | 395, 490, 512 |
+| servers' CPU for an operation, µs | 75, 44, 41 | 34, 30, 28 |
+| clients' datagrams for an operation | 2.6, 3.0, 2.8 | 1.3, 1.4, 1.1 |
+| copies; deferrals for a call | 3.6 to 4.2; 4.2 to 4.8 | 0.6 to 0.8; 1.0 to 1.2 |
+| generator late at p99, ms | 3,466, 4,222, 4,146 | 24, 7, 5 |
+| p50, s | 13.0, 10.0, 8.6 | 5.4, 3.2, 2.4 |
+| validity lapsed; leases lost | none | none |
+| views changed | 0, 0, 0 | 0, 1, 0 |
+| `late_expiry`; known late expiries | none; 2,007, 1,105, 850 | 0, 0, **1,568**; 247, 8,536, 270 |
+
+**The target of 95% of the ceiling is missed:** these are 68 to 88% of 585,000. The late expiries, which 19f182bb had too, and the view change were not traced.
+`peak-loss`, one client and a mix on lone sockets were not timed. Without a queue, a frontend sends no `Credit`.
+
+In the simulator, at twice a group's capacity, 99% of it completes with 100 sockets of 20 clients or with 1,000 lone ones, and 96% with 2,000 lone ones.
 
 ## What stands in the way
 
 - **No rule was deleted.** Clients of 0.5.0 take no credit, so deferrals, shedding and `Crowded` still carry them. Stale requests (rule 14) decide which requests wait, which the credit does not.
-- **The least credit is one call.** So a call waits for one of every other client. At twice the capacity of a simulated group that serves its 2,000 lone clients in 2 s, 88% of the capacity completes. That needs a credit below one call.
-- **A queue in the network is invisible to the frontend,** so the two known issues above stay.
+- **The least credit is one call.** So a call waits for one of every other client. Once that takes over 2.5 s, calls time out after they have left. `CrowdOfSockets.SoDoAsMany…` shows it, and it needs a credit below one call.
+- **A queue in the network is invisible to the frontend,** so the known issues about full networks stay.
+- **A release is ordinary,** so in an overload it can wait for a pace.
 - **Copies ride along.** While a due renewal is open the pace is off, and expired deferrals of ordinary calls are repeated. That is the likely source of the remaining copies, and was not traced.
 - **On one machine the critical threads wait for cores.** In a glance during a snapshot, the leader's execution ran 47% of the time and waited 39%, and its loop 31% and 49%. Frontends spun on 1.75 cores meanwhile.

@@ -242,6 +242,40 @@ TEST_F(Resending, AFrontendThatPausesGetsFewCopies) {
   EXPECT_LT(figures.for_each_call(figures.copies), 1.6);
 }
 
+// It executes 1,000 calls a second.
+struct CrowdOfSockets : Resending {
+  CrowdOfSockets()
+      : Resending({.execute = 1ms}, {.group = {3},
+                                     .min_retry = 3ms,
+                                     .min_unanswered_slots = 2,
+                                     .flow = {.window = {32, 32}}}) {}
+
+  // As a share of the capacity, once the first requests have begun to time out.
+  double completed_at_twice_the_capacity(std::uint16_t count, std::size_t clients_each) {
+    connect(count, clients_each, 0, 8s);
+    for (SharedSocket& socket : sockets) socket.write_ordinarily(leases::SetValue{});
+    measure(2000, 10s);
+    measure(2000, 10s);
+    fmt::print("{} done, with {} datagrams and {} copies\n", figures.done, figures.datagrams,
+               figures.copies);
+    return figures.done / 10'000.0;
+  }
+};
+
+TEST_F(CrowdOfSockets, SharedOnesKeepTheGroupAtItsCapacity) {
+  EXPECT_GT(completed_at_twice_the_capacity(100, 20), 0.95);
+}
+
+TEST_F(CrowdOfSockets, LoneOnesKeepTheGroupAtItsCapacity) {
+  EXPECT_GT(completed_at_twice_the_capacity(1000, 1), 0.95);
+}
+
+// No credit is below one call, so each call waits for all the other clients'.
+TEST_F(CrowdOfSockets, SoDoAsManyAsItServesInFourSeconds) {
+  const double completed = completed_at_twice_the_capacity(4000, 1);
+  KNOWN_ISSUE(completed > 0.95);
+}
+
 // It executes 10,000 calls a second.
 struct OverloadedGroup : Resending {
   OverloadedGroup()

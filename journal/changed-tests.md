@@ -448,10 +448,15 @@ Unless its row says otherwise, each was read by someone who did not write it.
 | `Attacks.AnAcceptedLossIsObeyedOnly…` sends this release's order | The assertions are unchanged. Replicas no longer obey 0.5.0's. A second reader found it as strict. |
 | `TestAWaiterWhoseKeyAnotherCallWithdrawsJoinsAgain` is gone | It asserted the rejoin that review-e3 showed to be wrong. `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted` keeps its revoked lease, and the expected failure `TestARetryKeepsItsPlaceThoughItsFirstTryJoinsLater` its other case. |
 | `log_tails.py earlier-release` rolls its empty replicas | It demands a refusal for each old replica. After the loss two go back to the old release on empty disks, so they still fetch the new history's snapshot. The old command must be ignored both by new replicas alone and, as before, by one beside two old ones. |
-| `TestAnOvertakenCallLeavesTheKeyToTheOther` expects the held-up call to time out | It asserted the wait without a put that review-f1 showed to be wrong. It still demands that the key is untouched and that the retry wins, and now also that a `Proclaim` stays. |
+| `TestAnOvertakenCallWinsUnlessItWouldUndoAProclaim` replaces `TestAnOvertakenCallLeavesTheKeyToTheOther` | That asserted the wait without a put that review-f1 showed to be wrong, and then the timeout that review-h1 did. Now both calls must keep their place and win, and a `Proclaim` must stay. It no longer demands that a waiting key is untouched. |
 | `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted`, `test_a_thread_that_waited_at_a_condition_takes_no_further_step` | Stricter: the first tries `Lock` too, and the second the default `Condition()` again. |
 | `log_tails.py earlier-release` rolls its empty replicas | It demands a refusal for each old replica. After the loss two go back to the old release on empty disks, so they still fetch the new history's snapshot. |
 | `Laggard.CatchesUpThoughMoreThanSuchAStep…` has segments of the shipped size | Not yet read by another. The same load, disk and bound. With segments of 64 KiB each write took several syncs, so that disk was slower than the log, and caught up only in memory. |
 | `NeededDisk.AReplicaThatIsNeededFinishes…` and `…OnlyJustWrittenInTime…` run at version 4 | Not yet read by another. The assertions are unchanged. At version 5 the call ends before the snapshot that they count, as the three former expected failures beside them show. |
 | the simulator's rule "a log has no holes", and the trust that a restart must find | Not yet read by another. **Weaker by design:** a verified disk may [skip committed slots](slow-followers.md), and is lost if it stops before its snapshot. That loss does not count among the f faults, so a repair must mend it. |
 | `Sweep.TheSeedsWhoseNeededSlowDisk…` replaces `Sweep.CallsEndInTimeThough…` | Not yet read by another. It keeps the assertion, but no longer expects a slow call, which timing now decides. `Shortcut.ASlowReplicaThatHasRestarted…` is that issue's expected failure. |
+| `AtThePeak.EveryBoundHolds` has no excuse for `burst-3` | Stricter: its handover may be 100 ms late, where it could be 1 s. |
+| `Backlog.CatchingUpSlowsDown…` | Stricter: the expected failure is an ordinary test. Not read by a second person. |
+| two tests of the pace in `AsksTest` are gone | Bulk transfers left `Asks`. `Fetcher.KeepsToTheOperatorsLimit…` and `Fetcher.RandomLoss…` check the pace and the copies. Not read by a second person. |
+| `BulkRequests.*` | Stricter: no long request is answered before the turn's votes. Not read by a second person. |
+| `UntracedSeeds.*` | As strict. Each runs its world with several seeds, so that a change of timing does not pass for a fix. Not read by a second person. |

@@ -459,3 +459,4 @@ Unless its row says otherwise, each was read by someone who did not write it.
 | two tests of the pace in `AsksTest` are gone | Bulk transfers left `Asks`. `Fetcher.KeepsToTheOperatorsLimit…` and `Fetcher.RandomLoss…` check the pace and the copies. Not read by a second person. |
 | `BulkRequests.*` | Stricter: no long request is answered before the turn's votes. Not read by a second person. |
 | `UntracedSeeds.*` | As strict. Each runs its world with several seeds, so that a change of timing does not pass for a fix. Not read by a second person. |
+| `Disks.DamageToALog…` restarts the sequencers before it writes its segments | The same assertions. A long log is now adopted from followers, which could give the entry. Not read by a second person. |

@@ -237,12 +237,13 @@ TEST_F(Disks, DamageToALogThatHasLeftMemoryStopsNoReplicaAndTheLaggardGetsASnaps
   start();
   cluster->kill(replica_member(4));
   hold_printer();
+  // A sequencer could send that stamp again. Its controller restarts it. The new view's log is
+  // short, so the laggard asks only the leader for it: a follower may have read it back to run it.
+  for (const std::uint8_t sequencer : {0, 1}) cluster->kill(sequencer_member(sequencer));
+  ASSERT_TRUE(printer_is_held());
   write_several_segments();
   const ClusterStatus before = await_committed_on(4);
   for (std::uint8_t replica = 0; replica < 4; ++replica) damage_printers_entry(replica);
-  // A sequencer could send that stamp again. Its controller restarts it.
-  for (const std::uint8_t sequencer : {0, 1}) cluster->kill(sequencer_member(sequencer));
-  ASSERT_TRUE(printer_is_held());
 
   cluster->start(replica_member(4));
   const ClusterStatus after = await_health();

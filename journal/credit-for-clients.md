@@ -66,7 +66,7 @@ In the simulator, at twice a group's capacity, 99% of it completes with 100 sock
 ## What stands in the way
 
 - **No rule was deleted.** Clients of 0.5.0 take no credit, so deferrals, shedding and `Crowded` still carry them. Stale requests (rule 14) decide which requests wait, which the credit does not.
-- **The least credit is one call.** So a call waits for one of every other client. Once that takes over 2.5 s, calls time out after they have left. `CrowdOfSockets.SoDoAsMany…` shows it, and it needs a credit below one call.
+- **The least credit is one call.** So a call waits for one of every other client. Once that takes over 2.5 s, calls time out after they have left. With 4,000 lone clients, in `CrowdOfSockets.SoDoAsMany…`, half of the capacity completes. That needs a credit below one call.
 - **A queue in the network is invisible to the frontend,** so the known issues about full networks stay.
 - **A release is ordinary,** so in an overload it can wait for a pace.
 - **Copies ride along.** While a due renewal is open the pace is off, and expired deferrals of ordinary calls are repeated. That is the likely source of the remaining copies, and was not traced.

@@ -20,7 +20,7 @@ class SlowFollower : public Running {
 };
 
 TEST_F(SlowFollower, SkipsItsBacklogAndLosesNothingThoughTheOtherTwoDisksAreThenLost) {
-  const std::uint8_t leader = start_without_failovers().leader().value();
+  const std::uint8_t leader = start().leader().value();
   no_failover.reset();
   const auto replica = [&](int place) { return replica_member((leader + place) % 5); };
   const Member slow = replica(4);

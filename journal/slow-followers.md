@@ -49,7 +49,19 @@ A write takes at most the budget, and carries any new promise. That leaves the d
 
 ## Each change's gain
 
-FIGURES
+All on one busy machine. The review's cases have five real replicas, and 3 MB of log a second.
+
+| case | 0.5.0 | now | which change |
+|---|---|---|---|
+| limits-2: memory that a hung follower gains in 25 s | 70 and 124 MiB more than any peer | 26 MiB, against a peer's 158 | the bound |
+| limits-1: the first write after two crashes, beside a disk of 1 MB/s | over 30 s | 6.5 s with a budget of 1 s, and 4.3 s with half a second | both |
+| the simulator: a needed laggard's snapshot, in three stories of `NeededDisk` | over 10 s | under 10 s | the shortcut; their backlogs are below the bound |
+| the bench's `slow-follower`: 226,000 a second, a million leases, 5 MiB/s for 20 s, and then the leader and a follower die | not run; the review's like case stood for 40 s | a stall of 3.8 s, and then 115,000 to 152,000 a second | both, with a budget of 1 s |
+
+Of those 3.8 s, 1.9 went to the election's two writes, 1.1 to weighing the offer, and the rest to one more view. The limit is the 1 s of weighing and four small writes.
+With the throttled follower not needed, p99 stayed at 2.0 to 3.5 ms in that run's sampled windows. The bound alone was not timed, nor was a healthy cluster beside 0.5.0: its path gains a few comparisons in each turn.
+
+The trial `slow followers` passed 2,422 seeds. They took 512 shortcuts, restarted with a hole 258 times, and served through two holes 42 times.
 
 ## Wrong guesses
 
@@ -59,6 +71,8 @@ FIGURES
 - The first sweep found a standstill. A replica with a full WAL skipped, and then could neither append nor take a snapshot, and the only donor was a leader that waited for its vote. A full WAL no longer skips, a leader begins a snapshot when it is asked for one, and a replica that can neither vote nor find a donor for 3 s starts anew, into the repair.
 - Most late seeds of that sweep needed no shortcut. The follower had the log already, and waited for a snapshot that it had begun to fetch. A fetch now holds up the log only while the leader lacks what follows it.
 - Peers that return can have the skipped entries without knowing that they are committed, and then give no snapshot of them. So the replica with the hole passes the `Shortcut` on.
+- A hung disk that then became slow still had a backlog, and the write that installed the next view took all of it. A view is now adopted only without a backlog.
+- We let a replica with a hole report that it did not vote, so that no command would count on it. An independent test (review-g1) found that `backup`, `handover` and `status` then took a serving cluster for down. It now reports its vote, and its damage keeps `wait-healthy` waiting.
 
 ## What still waits for the disk
 

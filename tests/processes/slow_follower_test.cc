@@ -34,7 +34,7 @@ TEST_F(SlowFollower, SkipsItsBacklogAndLosesNothingThoughTheOtherTwoDisksAreThen
   std::ignore = client->acquire("printer", {.ttl = 10min}).wait()->detach();
   cluster->await([&](const ClusterStatus& status) {
     const auto& report = status.replicas[slow.index];
-    return report && report->status.events[nopaxos::Event::kBacklogSkipped] > 0;
+    return report && report->status.events[nopaxos::Event::kBacklogSkipped] > 0 && status.serving();
   });
 
   cluster->kill(slow);

@@ -59,9 +59,9 @@ class Shortcut : public testing::Test {
 TEST_F(Shortcut, ANeededFollowerVotesAtOnceAndIsWholeAgainLater) {
   serve_through_a_hole();
   EXPECT_TRUE(slow().status().damaged);
-  EXPECT_FALSE(slow().status().voting) << "so that no command counts on it";
+  EXPECT_TRUE(slow().status().voting) << "or commands would take the cluster for down";
   slow().mend_disk();
-  cluster->eventually("it has a snapshot", [&] { return slow().status().voting; });
+  cluster->eventually("it has a snapshot", [&] { return !slow().status().damaged; });
   slow().crash();
   slow().start();
   EXPECT_EQ(slow().status().hard_state.trust, Trust::kVerified);

@@ -53,7 +53,8 @@ All on one busy machine. The review's cases have five real replicas, and 3 MB of
 
 | case | 0.5.0 | now | which change |
 |---|---|---|---|
-| limits-2: memory that a hung follower gains in 25 s | 70 and 124 MiB more than any peer | 26 MiB, against a peer's 158 | the bound |
+| limits-2: memory that a hung follower gains in 25 s | 70 and 124 MiB more than any peer | 14 and 26 MiB, against a peer's 176 and 158, which also execute | the bound |
+| core-3: the same over 400 MB of writes | 525 MB, against a peer's 70 | 22 MB, against 99 | the bound |
 | limits-1: the first write after two crashes, beside a disk of 1 MB/s | over 30 s | 6.5 s with a budget of 1 s, and 4.3 s with half a second | both |
 | the simulator: a needed laggard's snapshot, in three stories of `NeededDisk` | over 10 s | under 10 s | the shortcut; their backlogs are below the bound |
 | the bench's `slow-follower`: 226,000 a second, a million leases, 5 MiB/s for 20 s, and then the leader and a follower die | not run; the review's like case stood for 40 s | a stall of 3.8 s, and then 115,000 to 152,000 a second | both, with a budget of 1 s |
@@ -61,7 +62,7 @@ All on one busy machine. The review's cases have five real replicas, and 3 MB of
 Of those 3.8 s, 1.9 went to the election's two writes, 1.1 to weighing the offer, and the rest to one more view. The limit is the 1 s of weighing and four small writes.
 With the throttled follower not needed, p99 stayed at 2.0 to 3.5 ms in that run's sampled windows. The bound alone was not timed, nor was a healthy cluster beside 0.5.0: its path gains a few comparisons in each turn.
 
-The trial `slow followers` passed 2,422 seeds. They took 512 shortcuts, restarted with a hole 258 times, and served through two holes 42 times.
+The trial `slow followers` passed 2,906 seeds. The first 2,422 took 512 shortcuts, restarted with a hole 258 times, and served through two holes 42 times.
 
 ## Wrong guesses
 

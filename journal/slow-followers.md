@@ -38,6 +38,7 @@ A write takes at most the budget, and carries any new promise. That leaves the d
 - **Every committed entry is on three disks.** The skipped ones were committed without this disk. The later ones are on it, and it deletes nothing until a snapshot covers it.
 - **While it runs,** its log is what a fetched snapshot would have left, so elections need no new case. It keeps any entries after the base, since they may be part of its view's starting log.
 - **After a crash** the hole is damage, for which [a repair](repairing-holes.md) exists: the disk is lost until peers have given it what its last digest proves. A majority that includes it has one of the hole's three disks. No format changed.
+  Meanwhile it counts as absent, and not as one of the two disks that may have forgotten. [We first missed that](bugs/a-hole-counted-as-a-lost-disk.md).
 - **The same faults lose data as before.** The entries after a hole are useless only if the hole's three disks are lost, which has lost committed writes already. More is lost then: also the writes that were answered since the skip.
 - Only a verified disk skips, and only if this process has kept up before. So a node that comes back still catches up before it votes (B14).
 

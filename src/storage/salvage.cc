@@ -223,8 +223,9 @@ class Salvager {
     const bool owns_marker = has_marked_write_ && marker && marker->link == noted->link;
     nopaxos::HardState hard_state = head_->hard_state;
     hard_state.trust = owns_marker && !has_strays ? verdict.trust : Trust::kUnproven;
-    salvage_.last_write = {hard_state, head_->vouchers, ending(*head_), owns_marker,
-                           earlier_.inventory.version};
+    salvage_.last_write = {
+        hard_state,  head_->vouchers, ending(*head_), owns_marker, earlier_.inventory.version,
+        has_skipped_};
   }
 
   [[nodiscard]] nopaxos::LogEnding ending(const FrameHead& head) const {

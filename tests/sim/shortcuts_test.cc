@@ -21,6 +21,8 @@ class Shortcut : public testing::Test {
     leader = &cluster->leader();
     for (std::size_t place = 0; place < 4; ++place) followers[place] = &cluster->follower(place);
     hold("before");
+    for (const ReplicaHost& replica : cluster->replicas())
+      old_copies.push_back(replica.copy_disk());
     for (ReplicaHost* each : std::span(followers).last(count)) each->slow_disk(1h);
     for (int i = 0; i < 1200; ++i) write(fmt::format("ballast/{}", i));
     hold("skipped");
@@ -54,6 +56,7 @@ class Shortcut : public testing::Test {
   ReplicaHost* leader = nullptr;
   std::array<ReplicaHost*, 4> followers{};
   std::vector<CallPtr> held;
+  std::vector<ReplicaHost::DiskImage> old_copies;
 };
 
 TEST_F(Shortcut, ANeededFollowerVotesAtOnceAndIsWholeAgainLater) {
@@ -129,6 +132,16 @@ TEST_F(Shortcut, ItSurvivesThatAndACrashOfTheThird) {
   cluster->heal();
   expect_every_lease();
   EXPECT_EQ(cluster->probes()["disk repaired"], 1);
+}
+
+// Were the disk with the hole taken for one of the two that may forget, the other four would elect.
+TEST_F(Shortcut, ItSurvivesAPowerCutAfterWhichBothWholeDisksAreOldCopies) {
+  serve_through_a_hole();
+  for (ReplicaHost& replica : cluster->replicas()) replica.cut_power();
+  for (SequencerHost& sequencer : cluster->sequencers()) sequencer.crash();
+  for (ReplicaHost* each : {leader, followers[2]}) each->roll_back(old_copies[each->index()]);
+  cluster->heal();
+  expect_every_lease();
 }
 
 TEST_F(Shortcut, TwoHolesSurviveTheLossOfTheLeadersDiskAndAnother) {

@@ -14,7 +14,7 @@ Entries from before release 0.5.0 use [older words](layout-and-names.md#old-word
 - [zones-and-spares](zones-and-spares.md): frontends route clients to their own zone, and a spare does what an operator would.
 - [one-fetcher](one-fetcher.md): congestion control for catching up, repairs and backups.
 - [lent-log](lent-log.md): a donor keeps the log after a snapshot that it has lent.
-- [slow-followers](slow-followers.md): a follower's backlog is bounded by the time to write it, and a needed laggard skips it.
+- [slow-followers](slow-followers.md): a follower's backlog is bounded by the time to write it, and why a needed laggard does not skip it ([the patch](slow-followers.patch)).
 - [what-no-server-can-know](what-no-server-can-know.md): the disasters that servers cannot detect: the arguments, those that were refuted, and the fixes that were declined.
 - [view-change](view-change.md): why a new leader takes one best log instead of merging.
 - [failure-detector](failure-detector.md): seven rules and one end-to-end signal, in place of ten patches.

@@ -452,9 +452,7 @@ Unless its row says otherwise, each was read by someone who did not write it.
 | `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted`, `test_a_thread_that_waited_at_a_condition_takes_no_further_step` | Stricter: the first tries `Lock` too, and the second the default `Condition()` again. |
 | `log_tails.py earlier-release` rolls its empty replicas | It demands a refusal for each old replica. After the loss two go back to the old release on empty disks, so they still fetch the new history's snapshot. |
 | `Laggard.CatchesUpThoughMoreThanSuchAStep…` has segments of the shipped size | Not yet read by another. The same load, disk and bound. With segments of 64 KiB each write took several syncs, so that disk was slower than the log, and caught up only in memory. |
-| `NeededDisk.AReplicaThatIsNeededFinishes…` and `…OnlyJustWrittenInTime…` run at version 4 | Not yet read by another. The assertions are unchanged. At version 5 the call ends before the snapshot that they count, as the three former expected failures beside them show. |
-| the simulator's rule "a log has no holes", and the trust that a restart must find | Not yet read by another. **Weaker by design:** a verified disk may [skip committed slots](slow-followers.md), and is lost if it stops before its snapshot. That loss does not count among the f faults, so a repair must mend it. |
-| `Sweep.TheSeedsWhoseNeededSlowDisk…` replaces `Sweep.CallsEndInTimeThough…` | Not yet read by another. It keeps the assertion, but no longer expects a slow call, which timing now decides. `Shortcut.ASlowReplicaThatHasRestarted…` is that issue's expected failure. |
+| `Sweep.TheSeedsWhoseNeededSlowDisk…` replaces `Sweep.CallsEndInTimeThough…` | Not yet read by another. It keeps the assertion, but no longer expects a slow call, which timing now decides. Stories of `NeededDisk` are that issue's expected failures. |
 | `AtThePeak.EveryBoundHolds` has no excuse for `burst-3` | Stricter: its handover may be 100 ms late, where it could be 1 s. |
 | `Backlog.CatchingUpSlowsDown…` | Stricter: the expected failure is an ordinary test. Not read by a second person. |
 | two tests of the pace in `AsksTest` are gone | Bulk transfers left `Asks`. `Fetcher.KeepsToTheOperatorsLimit…` and `Fetcher.RandomLoss…` check the pace and the copies. Not read by a second person. |

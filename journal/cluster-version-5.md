@@ -18,7 +18,6 @@ Version 5 may change until 0.6.0 is released. This file keeps its list, and says
 | A space whose floor reaches its revision draws a token as its new revision | That happens by `Compact`, `Hide`, `restore` or `accept-loss`. See the same bug. |
 | The message `RelayPlan` | A replica of 0.5.0 would relay nothing, and would hear no heartbeat while it is relayed. It stores nothing. See [relayed stamps](relayed-stamps.md). |
 | No client is routed to a frontend that lacks the version | Only then does such a frontend meet requests that it cannot decode. It stores nothing. See [the bug](bugs/an-old-proxy-passed-as-healthy.md). |
-| The message `Shortcut` | Release 0.5.0 does not know it. The hole that it leaves in a WAL needs no new format. See [slow followers](slow-followers.md). |
 
 The fix of the entry that crashes 0.5.0 is not on the list. That entry has no result to keep, so its fix applies at every version.
 

@@ -3,6 +3,8 @@
 **Problem.** A follower whose disk is slower than the log kept all that it had not written in memory, and had to write it before its next vote.
 An independent test measured [an outage of 40 s, and 7.5 GB against 3.9](bugs/a-slow-followers-backlog.md). A needed replica that had to write a snapshot first [stopped the service too](bugs/three-slow-seeds.md).
 
+**Outcome.** The backlog is bounded, which ends the growth in memory. The outage stays. A design that ended it was built and taken out again, because an independent test lost committed writes with it. [The patch](slow-followers.patch) has that design whole, with its tests.
+
 ## The limit
 
 A vote is for a whole prefix of the log. So a disk that writes B bytes a second, and is L bytes behind a state of S bytes, needs min(L, S) / B before it has that prefix.
@@ -17,7 +19,8 @@ If the follower may vote without the prefix, the limit is the writes of a view c
 | **Stop appending beyond a bound** | Built. It bounds the memory and each write, and makes the follower an ordinary laggard. Alone it leaves min(L, S) / B. |
 | Keep executing, stop writing, and rejoin by a snapshot of its own | Rejected by reasoning. The log outgrows its bound during a large snapshot, so such a replica never rejoins, even once its disk is well. It does nothing for a replica that has no state. |
 | Skip whenever it is behind | No. It would nearly always have a hole, and its vote would stand in for a whole disk that is there. |
-| **Skip only when nothing is being committed** | Built. |
+| Skip only when nothing is being committed | Built, as the shortcut below, and **taken out.** |
+| Fetch a snapshot whenever that is smaller than the missing log | Not built. A laggard fetches one only once the leader has trimmed its log. It would help a small state, and not the brief's. |
 | Skip only to a slot that three disks without holes have | It would need a second sync point in each sync and each reply, and a new leader would not know it. It buys only liveness with two holes, which a restart gives too. |
 
 ## The bound
@@ -27,22 +30,34 @@ Beyond the budget a follower takes no stamps, adopts nothing and pulls no log, a
 
 A write takes at most the budget, and carries any new promise. That leaves the disk as it might have been earlier, with a higher promise. A write that installs a view, changes the trust or cuts the log is still whole, since it is true only of the whole log.
 
-## The shortcut
+A fetch of a snapshot now holds up the log only while the leader lacks what follows it. So a follower that has the log already votes while it writes that snapshot, and reports that it does.
+
+## The shortcut, which is not in the product
 
 1. A leader whose sync point stands still offers each laggard the prefix before it, in a `Shortcut`.
 2. The laggard watches for 1 s. If the offer has not moved, and more is left to write than it wrote in that second, it begins its log there.
 3. It adopts the rest, votes, and fetches a snapshot that reaches the hole. Until then it executes nothing, does not stand for election, and is not counted as caught up, so no change of members relies on it.
 
-### Why it is safe
+### Why we thought it safe
 
 - **Every committed entry is on three disks.** The skipped ones were committed without this disk. The later ones are on it, and it deletes nothing until a snapshot covers it.
 - **While it runs,** its log is what a fetched snapshot would have left, so elections need no new case. It keeps any entries after the base, since they may be part of its view's starting log.
 - **After a crash** the hole is damage, for which [a repair](repairing-holes.md) exists: the disk is lost until peers have given it what its last digest proves. A majority that includes it has one of the hole's three disks. No format changed.
-  Meanwhile it counts as absent, and not as one of the two disks that may have forgotten. [We first missed that](bugs/a-hole-counted-as-a-lost-disk.md).
 - **The same faults lose data as before.** The entries after a hole are useless only if the hole's three disks are lost, which has lost committed writes already. More is lost then: also the writes that were answered since the skip.
 - Only a verified disk skips, and only if this process has kept up before. So a node that comes back still catches up before it votes (B14).
 
-### What it costs
+### Why it was not
+
+An independent test of 060ab51a found these within half an hour, after our own seeds and stories had passed.
+
+- **review-g2: committed writes were lost, within the fault model** (P1c, B15). The power failed beside a hole, and the two other voters came back with old copies. The disk with the hole started as `lost`, and each lost disk lowers the number of old copies that an election allows for. So four unproven disks and that one were a quorum before its repair began. 24 of 179 records were gone, and leases were granted twice. Some runs ended in endless view changes instead, which we did not trace.
+  The hole had added a forgetful disk that no fault made. Our trial emptied other disks, but put back no old copies. In the patch such a disk abstains from elections until it is repaired. Its story passes, but the test's own script was not rerun, and no model has that third kind of disk.
+- **review-g3: `accept-loss` from that disk alone dropped every record since the skip,** and its first confirmation failed. Without a shortcut none was missing. The patch does not mend this. It may be inherent: an answer is then on three disks, of which only two can give it back by themselves.
+- **review-g1:** `backup`, `handover` and `status` took a serving cluster for down, since the replica did not report its vote. The patch mends that.
+
+Before another attempt, put the hole into `spec/`, and decide whether B15 allows g3.
+
+### What else it costs
 
 - A crash before the snapshot is written costs the disk its trust, until a repair or a serving group gives it back. A needed replica then takes min(L, S) / B, as before.
 - The service goes on at that disk's speed, which the snapshot shares.
@@ -52,7 +67,7 @@ A write takes at most the budget, and carries any new promise. That leaves the d
 
 All on one busy machine. The review's cases have five real replicas, and 3 MB of log a second.
 
-| case | 0.5.0 | now | which change |
+| case | 0.5.0 | with the patch | which change |
 |---|---|---|---|
 | limits-2: memory that a hung follower gains in 25 s | 70 and 124 MiB more than any peer | 14 and 26 MiB, against a peer's 176 and 158, which also execute | the bound |
 | core-3: the same over 400 MB of writes | 525 MB, against a peer's 70 | 22 MB, against 99 | the bound |
@@ -61,9 +76,9 @@ All on one busy machine. The review's cases have five real replicas, and 3 MB of
 | the bench's `slow-follower`: 226,000 a second, a million leases, 5 MiB/s for 20 s, and then the leader and a follower die | not run; the review's like case stood for 40 s | a stall of 3.8 s, and then 115,000 to 152,000 a second | both, with a budget of 1 s |
 
 Of those 3.8 s, 1.9 went to the election's two writes, 1.1 to weighing the offer, and the rest to one more view. The limit is the 1 s of weighing and four small writes.
-With the throttled follower not needed, p99 stayed at 2.0 to 3.5 ms in that run's sampled windows. The bound alone was not timed, nor was a healthy cluster beside 0.5.0: its path gains a few comparisons in each turn.
+With the throttled follower not needed, p99 stayed at 2.0 to 3.5 ms in that run's sampled windows. BOUNDALONE A healthy cluster was not timed beside 0.5.0: its path gains a few comparisons in each turn.
 
-The trial `slow followers` passed 2,906 seeds. The first 2,422 took 512 shortcuts, restarted with a hole 258 times, and served through two holes 42 times.
+The patch's form of the trial `slow followers`, before it drew old copies, passed 2,906 seeds. The first 2,422 took 512 shortcuts, restarted with a hole 258 times, and served through two holes 42 times.
 
 ## Wrong guesses
 
@@ -74,9 +89,8 @@ The trial `slow followers` passed 2,906 seeds. The first 2,422 took 512 shortcut
 - Most late seeds of that sweep needed no shortcut. The follower had the log already, and waited for a snapshot that it had begun to fetch. A fetch now holds up the log only while the leader lacks what follows it.
 - Peers that return can have the skipped entries without knowing that they are committed, and then give no snapshot of them. So the replica with the hole passes the `Shortcut` on.
 - A hung disk that then became slow still had a backlog, and the write that installed the next view took all of it. A view is now adopted only without a backlog.
-- We let a replica with a hole report that it did not vote, so that no command would count on it. An independent test (review-g1) found that `backup`, `handover` and `status` then took a serving cluster for down. It now reports its vote, and its damage keeps `wait-healthy` waiting.
 
-## What still waits for the disk
+## What would still wait for the disk, even with the shortcut
 
 - A replica that has restarted since it last kept up, or is not verified. That is B14.
 - A cluster that has not been finalized to version 5.

@@ -227,8 +227,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 
 ## Disks and histories
 
-- [a-hole-counted-as-a-lost-disk](a-hole-counted-as-a-lost-disk.md): a disk that had only skipped slots lowered the allowance for old copies.
-- [a-slow-followers-backlog](a-slow-followers-backlog.md): nothing bounded a follower's unwritten log by memory or by the time to write it.
+- [a-slow-followers-backlog](a-slow-followers-backlog.md): **open.** A slow follower's unwritten log is now bounded, but the service still waits for it once it is needed.
 - [bulk-transfers-filled-the-links](bulk-transfers-filled-the-links.md): catching up and repairs had no congestion control.
 - [a-second-loss-went-back](a-second-loss-went-back.md): a second `accept-loss` overwrote the best disk.
 - [an-abandoned-loss-stopped-elections](an-abandoned-loss-stopped-elections.md): one replaced disk kept the others from electing a leader.

@@ -12,6 +12,9 @@
 ## Fix
 
 A follower appends nothing while the committed entries that it has yet to write would take over half a second, and no write takes more of them than that.
-A needed follower that is further behind skips to the leader's sync point, votes, and fetches a snapshot meanwhile. [The design](../slow-followers.md) has the argument, the figures, and the cases that still wait for the disk.
 
-**Tests.** `Backlog.AFollowerWhoseDiskHangs…` was expected to fail, and passes. `Shortcut.*` show the outage and the faults after it. The simulator's disks can now be limited in bytes a second, and its trial `slow followers` draws them. The bench has `slow-follower.toml`.
+**Tests.** `Backlog.AFollowerWhoseDiskHangs…` was expected to fail, and passes. The simulator's disks can now be limited in bytes a second, and its trial `slow followers` draws them. The bench has `slow-follower.toml`.
+
+## Still open
+
+A needed follower must still write the log that it lacks, or a snapshot. A design in which it voted first [was built, and lost committed writes](../slow-followers.md). `Backlog.AFollowerThatIsFarBehind…` shows the outage, and is expected to fail.

@@ -35,7 +35,7 @@ A laggard that had finished such a snapshot still waited up to 5 s for the donor
 A snapshot that is being published cannot be given up, and before `upgrade finalize` there are no echoes. Any failover also costs the part that was written.
 An adoption that used the buffered stamps, and checked them by the view's digest, would end all three. It was not tried.
 
-Both earlier stories are back. With 550 leases, 30 of 30 seeds now end in time. The first story, `NeededDisk.ADeadDonorsSnapshotWithALongHistory…`, was expected to fail, until a needed replica could [vote before it has a snapshot](../slow-followers.md). The delays above remain for a replica that has restarted, and before version 5.
+Both earlier stories are back. With 550 leases, 30 of 30 seeds now end in time. The first story, `NeededDisk.ADeadDonorsSnapshotWithALongHistory…`, is expected to fail.
 
 ## A candidate with a full journal
 

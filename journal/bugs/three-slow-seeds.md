@@ -14,7 +14,7 @@ Each breaks P5b's bound, and no other rule. These are the faults that each needs
 Heartbeats and empty answers kept the link in service. A link now also counts as failed if calls have been lost again in eight rounds, over the frontend's timeout, and none was answered. The frontend then takes its detour.
 The story is `Standstill.AFrontendLeavesALinkThatFlapsInStepWithItsCalls`.
 
-**Seed 940004567 waits for its disk.** At 159b9e2b the needed replica must write a snapshot of 340 KB. In the simulator's pieces of 8 KB, that is 42 writes of 291 ms, or 12 s. It could not vote sooner. A replica [now can](../slow-followers.md), unless it has restarted or its WAL is full. This seed has a WAL of 128 KiB, and passes or fails with each change of timing: at the last look it took 11.9 s, of which 7 s went to freeing the WAL.
+**Seed 940004567 waits for its disk.** At 159b9e2b the needed replica must write a snapshot of 340 KB. In the simulator's pieces of 8 KB, that is 42 writes of 291 ms, or 12 s. It cannot vote sooner (B14).
 
 At that commit the other two seeds passed, and so did 5,000 fresh ones from 1540000001. Two stories were written after seed 940003630, and neither made a call late, so that case was not known to be mended.
 
@@ -22,4 +22,4 @@ At that commit the other two seeds passed, and so did 5,000 fresh ones from 1540
 With writes of 6 s none came, and each of six calls in a row took 24 s. That is `Standstill.ASequencerWhoseOnlyMajority…`.
 
 **Test.** The tests of these seeds passed in silence whenever a change moved them, so stories have replaced them.
-`NeededDisk.AVerySlowLeaderIsReplacedInTimeThough…` forces a snapshot that takes over 10 s, and passes since that change. `…BesideALaggardWithAShortSnapshot` and `NeededDisk.CallsEndInTimeThough…` pass.
+`NeededDisk.AVerySlowLeaderIsReplacedInTimeThough…` forces a snapshot that takes over 10 s, and is expected to fail. `…BesideALaggardWithAShortSnapshot` and `NeededDisk.CallsEndInTimeThough…` pass.

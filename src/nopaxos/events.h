@@ -44,8 +44,7 @@ namespace tidelock::nopaxos {
   EVENT(kReadUnlogged, "reads_unlogged")                             \
   EVENT(kReadSentAgain, "reads_sent_again")                          \
   EVENT(kReadFellBack, "reads_fallen_back")                          \
-  EVENT(kStampRelayed, "stamps_relayed")                             \
-  EVENT(kBacklogSkipped, "backlogs_skipped")
+  EVENT(kStampRelayed, "stamps_relayed")
 // clang-format on
 
 #define TIDELOCK_EVENT_ENUMERATOR(enumerator, name) enumerator,

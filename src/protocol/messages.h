@@ -263,15 +263,6 @@ struct LogEntry {
   Entry entry;
 };
 
-// From cluster version 5. Nothing is being committed, so the leader lets a laggard go on from
-// `base`, if that is quicker than catching up. The entry after `base` is committed too. That
-// laggard then passes it on, to say what it needs a snapshot of.
-struct Shortcut {
-  Prefix base;
-  ConfigNumber config;              // In force there.
-  std::uint32_t missing_bytes = 0;  // From the end of the laggard's log, or else the most.
-};
-
 // ---- Session change
 
 // A standby sequencer offers itself. Naming the session to replace makes a late copy harmless.
@@ -391,7 +382,7 @@ using Message = std::variant<
     SessionEnding, Ping, Upstream, Downstream, Invitation, LinkCheck, Detoured, StateFingerprint,
     WithGroup<Votes>, WithGroup<Ping>, WithGroup<Suspicion>, WithGroup<DoViewChange>, MemberNews,
     Echo, EchoReply, ConfirmRequest, Confirmation, ReadBatch, ReadResults, PromiseWithEvidence,
-    FetchRequest, FetchResult, PlacedResults, VersionCommitted, RelayPlan, Shortcut>;
+    FetchRequest, FetchResult, PlacedResults, VersionCommitted, RelayPlan>;
 
 // Votes and promises carry the membership at the end of the sender's log. Pings and pre-votes carry
 // the latest that the sender knows to be committed.

@@ -55,9 +55,9 @@ nopaxos::ArchivedEntry as_archived(const nopaxos::LoggedEntry& logged) {
 
 class Replayer {
  public:
-  Replayer(Disk& disk, nopaxos::Slot snapshot, const std::optional<Marker>& marker,
+  Replayer(Disk& disk, const std::optional<Marker>& marker,
            std::optional<std::uint64_t> resident_bytes)
-      : disk_(disk), snapshot_(snapshot), marker_(marker), resident_bytes_(resident_bytes) {}
+      : disk_(disk), marker_(marker), resident_bytes_(resident_bytes) {}
 
   Replay run(const Shelf<SegmentHeader>& shelf) && {
     replay_.end.segment = shelf.highest_number();
@@ -102,22 +102,11 @@ class Replayer {
     return contents;
   }
 
-  [[nodiscard]] bool follows_hole(const SegmentContents& contents) const {
-    if (replay_.end.segments.empty() || contents.frames.empty()) return false;
-    const FrameHead& head = contents.frames.front().head;
-    const bool continues_write = !unfinished_.empty() && head.write == replay_.end.write;
-    return !continues_write && head.keep > std::max({last(), head.snapshot, snapshot_});
-  }
-
   void take_segment(const Found<SegmentHeader>& segment, std::optional<SegmentContents> contents,
                     bool newest) {
     const auto& [file, header] = segment;
-    if (!contents || follows_hole(*contents)) {
-      replay_.damage = contents ? fmt::format(
-                                      "the replica stopped before it had a snapshot of the slots "
-                                      "that it skipped before {}",
-                                      file)
-                                : fmt::format("{} cannot be read", file);
+    if (!contents) {
+      replay_.damage = fmt::format("{} cannot be read", file);
       replay_.abandoned.push_back(file);
       return;
     }
@@ -201,7 +190,6 @@ class Replayer {
   }
 
   Disk& disk_;
-  nopaxos::Slot snapshot_;
   std::optional<Marker> marker_;
   std::optional<std::uint64_t> resident_bytes_;
   std::deque<nopaxos::LoggedEntry> entries_;  // After the archived ones.
@@ -215,10 +203,10 @@ class Replayer {
 
 }  // namespace
 
-Replay replay_wal(Disk& disk, const Shelf<SegmentHeader>& shelf, nopaxos::Slot snapshot,
+Replay replay_wal(Disk& disk, const Shelf<SegmentHeader>& shelf,
                   const std::optional<Marker>& marker,
                   std::optional<std::uint64_t> resident_bytes) {
-  return Replayer(disk, snapshot, marker, resident_bytes).run(shelf);
+  return Replayer(disk, marker, resident_bytes).run(shelf);
 }
 
 }  // namespace tidelock::storage

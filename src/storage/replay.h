@@ -27,10 +27,9 @@ struct Replay {
   [[nodiscard]] nopaxos::Slot last() const { return last_archived() + state.entries.size(); }
 };
 
-// Committed entries are archived, but for the newest `resident_bytes`, if that is given. Skipped
-// slots count as damage, unless the latest `snapshot` reaches their end.
+// Committed entries are archived, but for the newest `resident_bytes`, if that is given.
 [[nodiscard]] Replay replay_wal(Disk& disk, const Shelf<SegmentHeader>& shelf,
-                                nopaxos::Slot snapshot, const std::optional<Marker>& marker,
+                                const std::optional<Marker>& marker,
                                 std::optional<std::uint64_t> resident_bytes);
 
 }  // namespace tidelock::storage

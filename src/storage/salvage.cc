@@ -121,11 +121,6 @@ class Salvager {
 
   Salvage run() && {
     const Placement placement = Placer(disk_, earlier_.inventory.segments).run();
-    if (!placement.segments.empty()) {
-      const SegmentHeader& first = placement.segments.front().header;
-      is_whole_ = first.number == placement.segments.back().header.oldest;
-      link_ = first.previous;
-    }
     for (const Found<SegmentHeader>& segment : placement.segments) take_segment(segment);
     conclude(placement.has_strays);
     return std::move(salvage_);
@@ -155,7 +150,6 @@ class Salvager {
   void note_hole() {
     for (Frame& part : std::exchange(unfinished_, {})) apply(part);
     head_.reset();
-    is_whole_ = false;
     written_since_hole_ = {UINT64_MAX};
     has_unmarked_run_ = has_marked_write_;
   }
@@ -173,8 +167,6 @@ class Salvager {
     if (!unfinished_.empty() && unfinished_.back().head.write != frame.head.write) {
       unfinished_.clear();
     }
-    if (unfinished_.empty() && frame.head.keep > last_) base_ = frame.head.keep;
-    has_skipped_ = base_ > frame.head.snapshot;
     if (!unfinished_.emplace_back(std::move(frame)).head.completes_write) return;
     for (Frame& part : std::exchange(unfinished_, {})) apply(part);
   }
@@ -211,10 +203,8 @@ class Salvager {
       salvage_.obstacle = verdict.doubt;
       return;
     }
-    // Only a marker can show that no vote followed from what cannot be read. But skipped slots are
-    // no sign of a failing disk, so a torn write after them is like any other.
-    const bool is_sound = end_ == End::kClean || (is_whole_ && has_skipped_);
-    if (verdict.trust != Trust::kVerified && (!is_sound || has_strays)) {
+    // Only a marker can show that no vote followed from what cannot be read.
+    if (verdict.trust != Trust::kVerified && (end_ != End::kClean || has_strays)) {
       salvage_.obstacle = "the end of the journal may be damaged";
       return;
     }
@@ -223,9 +213,8 @@ class Salvager {
     const bool owns_marker = has_marked_write_ && marker && marker->link == noted->link;
     nopaxos::HardState hard_state = head_->hard_state;
     hard_state.trust = owns_marker && !has_strays ? verdict.trust : Trust::kUnproven;
-    salvage_.last_write = {
-        hard_state,  head_->vouchers, ending(*head_), owns_marker, earlier_.inventory.version,
-        has_skipped_};
+    salvage_.last_write = {hard_state, head_->vouchers, ending(*head_), owns_marker,
+                           earlier_.inventory.version};
   }
 
   [[nodiscard]] nopaxos::LogEnding ending(const FrameHead& head) const {
@@ -259,9 +248,6 @@ class Salvager {
   Slot last_;
   Slot written_since_hole_;  // The entries from this slot on are certainly the log's.
   std::optional<nopaxos::Mark> first_session_;
-  bool is_whole_ = false;     // No frame is missing so far.
-  Slot base_;                 // The entries follow this slot without a gap.
-  bool has_skipped_ = false;  // The last frame knew of no snapshot that reaches it.
 
   bool has_marked_write_ = false;
   bool has_unmarked_run_ = false;  // Or a hole that may hide one.

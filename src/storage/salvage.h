@@ -19,7 +19,6 @@ struct LastWrite {
   nopaxos::LogEnding log;
   bool owns_marker = false;  // The machine's marker names a write in this WAL.
   nopaxos::ClusterVersion version = nopaxos::kVersion1;
-  bool has_skipped = false;  // Its log has a hole that no fault has made.
 };
 
 struct Salvage {

@@ -96,7 +96,7 @@ void WalWriter::raise_version_for(Entries entries) {
 // Once this disk's word counts, there is no way back to its earlier files.
 void WalWriter::set_trust(Trust trust) {
   if (trust_ == Trust::kLost && trust != Trust::kLost) {
-    needs_segment_ = Incidents::close_all(disk_);
+    follows_damage_ = Incidents::close_all(disk_);
     pool_.release();
   }
   trust_ = trust;
@@ -178,8 +178,6 @@ nopaxos::WriteNumber WalWriter::write(const HardState& hard_state, Slot keep, En
   if (trust_ != Trust::kLost || hard_state.trust == Trust::kVerified) set_trust(hard_state.trust);
   FrameHead head{.run = run_, .write = ++end_.write, .hard_state = hard_state, .keep = keep};
   head.hard_state.trust = trust_;
-  // Until a snapshot covers the hole, a restart sets aside the segments after it, as after damage.
-  if (keep > std::max(last_, trimmed_)) needs_segment_ = true;
   last_ = keep + entries.size();
   if (!entries.empty()) note_log(entries.back()->prefix, hard_state.sync_point);
   raise_version_for(entries);
@@ -199,7 +197,7 @@ DiskWrite WalWriter::next_frame(FrameHead& head, Entries& entries) {
   // compressed frames, each of which takes a sync.
   const std::size_t least_room =
       compress ? std::min(entries.size() * kMaxSmallFrame, layout_.segment_bytes / 8) : 0;
-  if (!has_room(least_room) || needs_segment_ || replacement_needs_segment()) start_segment();
+  if (!has_room(least_room) || follows_damage_ || replacement_needs_segment()) start_segment();
   return append_frame(head, entries, entries.size(), compress);
 }
 
@@ -236,7 +234,7 @@ DiskWrite WalWriter::append_frame(FrameHead& head, Entries& entries, std::size_t
 }
 
 void WalWriter::start_segment() {
-  needs_segment_ = false;
+  follows_damage_ = false;
   std::deque<Segment>& segments = end_.segments;
   // Take a file before giving any back: those are free only once this header is on the disk.
   segments.push_back({.file = pool_.take(), .number = ++end_.segment});

@@ -109,8 +109,8 @@ class WalWriter final : public nopaxos::Wal {
   nopaxos::Trust trust_ = nopaxos::Trust::kLost;  // In the latest write.
   // The first segment after damage goes on from before the hole, so only its header shows that it
   // is the newest. The disk's trust must not depend on that, and so returns in a segment of its
-  // own. So does the log after a hole.
-  bool needs_segment_ = false;
+  // own.
+  bool follows_damage_ = false;
   nopaxos::ReplicaSet vouchers_{};
   std::deque<InFlight> in_flight_;
   nopaxos::WriteNumber synced_;

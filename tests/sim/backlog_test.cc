@@ -1,5 +1,6 @@
 // Followers that fall behind, because their disks hang or their links are narrow.
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidelock::sim {
 namespace {
@@ -26,6 +27,25 @@ TEST(Backlog, AFollowerWhoseDiskHangsKeepsLittleOfTheLogInMemory) {
   cluster.run_for(1s);
   ASSERT_LT(entries_in_memory(cluster.follower(0)), kWrites / 2);
   EXPECT_LT(entries_in_memory(cluster.follower(3)), kWrites / 2);
+}
+
+TEST(Backlog, AFollowerThatIsFarBehindOnASlowDiskDelaysNoCallOnceItIsNeeded) {
+  Cluster cluster;
+  ClientHost& writer = cluster.add_client({.retry_for = 1h});
+  ReplicaHost& slow = cluster.follower(3);
+  slow.limit_disk(20 << 10);
+  for (int i = 0; i < 1200; ++i) {
+    const Wish wish{.ttl = 1h, .value = Bytes(leases::kMaxValue, 'v')};
+    ASSERT_TRUE(cluster.await(writer.acquire(fmt::format("job/{}", i), wish))->granted());
+  }
+  cluster.follower(0).crash();
+  cluster.follower(1).crash();
+  const CallPtr call = writer.acquire("printer");
+  cluster.run_for(kProgressBound);
+  const bool in_time = call->ended();
+  slow.mend_disk();
+  cluster.await(call);
+  KNOWN_ISSUE(in_time);
 }
 
 bool catches_up_over_narrow_links(std::uint64_t bytes_per_second) {

@@ -17,7 +17,6 @@ inline constexpr auto kProbeNames = std::to_array<std::string_view>({
     "restarted verified",
     "restarted unproven",
     "restarted lost",
-    "restarted with a hole",
     "stopped by its disk",
     "loss abandoned",
     "old cluster lifted",

@@ -67,8 +67,7 @@ TEST(Sweep, TheSeedWhoseSequencerNeedsAVerySlowDiskKeepsEveryOtherPromise) {
               testing::Each(testing::Pair(kSeed, testing::HasSubstr("a call was slow"))));
 }
 
-// Any change of timing decides whether the slow disk's WAL is full when it is needed, and so
-// whether it may skip. So only stories judge the slow call.
+// Any change of timing decides whether a call is slow in these, so only stories judge that.
 TEST(Sweep, TheSeedsWhoseNeededSlowDiskMustWriteASnapshotKeepEveryOtherPromise) {
   for (const std::uint64_t seed : {9'400'154, 940'004'567}) {
     EXPECT_THAT(sweep(seed, 1, 1, 1, std::string(kMatrixTrial)).violations,

@@ -409,10 +409,7 @@ class Diagnosis {
   void note_laggards() {
     for (const std::uint8_t index : status_.indexes(kReplica)) {
       if (!status_.replicas[index] || status_.in_view(index) || status_.foreign(index)) continue;
-      // One with a hole in its log may vote.
-      const bool is_partial = status_.replicas[index]->status.damaged;
-      add(fmt::format("replica {} {} yet{}", index,
-                      is_partial ? "has not caught up" : "does not vote", progress_of(index)),
+      add(fmt::format("replica {} does not vote yet{}", index, progress_of(index)),
           status_.replicas[index]->status.halted
               ? "it has stopped at halt_at_slot; remove that setting, and restart it"
               : "it catches up by itself; if its lag grows instead, check its network and its "

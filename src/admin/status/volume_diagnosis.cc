@@ -8,13 +8,7 @@ std::vector<Finding> diagnose_volumes(const ClusterStatus& status) {
   std::vector<Finding> findings;
   for (std::size_t index = 0; index < status.replicas.size(); ++index) {
     if (!status.replicas[index]) continue;
-    const nopaxos::ReplicaStatus& replica = status.replicas[index]->status;
-    if (replica.damaged && replica.phase == nopaxos::ReplicaStatus::Phase::kCatchingUp) {
-      findings.push_back(
-          {fmt::format("replica {} has only part of the data, and is fetching a snapshot", index),
-           "do not stop it before it has one; start the replicas that are down, and check its "
-           "disk"});
-    } else if (replica.damaged) {
+    if (status.replicas[index]->status.damaged) {
       findings.push_back(
           {fmt::format("replica {} has damaged files, and is replacing them from its memory",
                        index),

@@ -77,8 +77,6 @@ class Leader {
   [[nodiscard]] bool needs_room(ReplicaIndex peer) const;
   void send_sync(ReplicaIndex peer);
   void advance_sync_point();
-  [[nodiscard]] bool is_stalled() const;
-  void offer_shortcut(ReplicaIndex index) const;
 
   Context& context_;
   LogStore& log_store_;
@@ -91,8 +89,6 @@ class Leader {
   std::array<Peer, kMaxReplicas> peers_{};
   Instant heartbeat_at_;
   Slot end_at_last_sync_;
-  Slot last_committed_;
-  Instant progressed_at_;  // When the sync point last moved, or was at the end of the log.
 };
 
 }  // namespace tidelock::nopaxos

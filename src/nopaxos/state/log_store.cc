@@ -103,16 +103,6 @@ bool LogStore::is_backlogged() const {
   return backlog_after(written_) > budget_.bytes() || backlog_after(durable_.end) > budget_.most();
 }
 
-// Only a disk that has forgotten nothing skips. It must have the configuration already, so that its
-// files name the release that can read them.
-bool LogStore::may_skip_to(Slot base, ConfigNumber config) const {
-  if (hard_state_.counts_as() != Trust::kVerified || is_damaged() || wal_space().full())
-    return false;
-  if (base <= std::max(written_, log_.trimmed())) return false;
-  const ClusterConfig& own = log_.config_at(std::clamp(durable_.end, log_.trimmed(), sync_point()));
-  return own.number == config && own.version >= kVersion5;
-}
-
 void LogStore::promise(const View& view) {
   check(view > hard_state_.promised, "promises only rise");
   hard_state_.promised = view;
@@ -190,26 +180,13 @@ void LogStore::splice(Slot after, std::vector<Entry> entries) {
 }
 
 void LogStore::note_snapshot(const Prefix& prefix, const ClusterConfig& config) {
-  const bool within_hole = has_hole() && prefix.mark.slot < log_.trimmed();
   snapshot_slot_ = prefix.mark.slot;
-  if (!log_.holds(prefix.mark) && !within_hole) {
+  if (!log_.holds(prefix.mark)) {
     rewind(sync_point());
     log_ = Log(prefix, config);
   }
   advance_sync_point(snapshot_slot_);
   wal_.trim(snapshot_slot_);
-}
-
-// What follows `next` in this log stays, since it may be part of the view's starting log.
-void LogStore::skip_to(const Prefix& base, Entry next) {
-  if (log_.holds(base.extended_by(next).mark)) {
-    while (log_.trimmed() < base.mark.slot) log_.trim_one();
-  } else {
-    rewind(sync_point());
-    log_ = Log(base, log_.config_at(sync_point()));
-    log_.append(std::move(next));
-  }
-  advance_sync_point(base.mark.slot.next());
 }
 
 void LogStore::trim(Slot needed, std::uint64_t tail_bytes) {
@@ -224,7 +201,7 @@ void LogStore::trim(Slot needed, std::uint64_t tail_bytes) {
 
 void LogStore::evict(LogArchive& archive) {
   // The WAL may already have reused the space of what the snapshot covers.
-  considered_ = std::max({considered_, snapshot_slot_, log_.trimmed()});
+  considered_ = std::max(considered_, snapshot_slot_);
   const Slot last = std::min({sync_point(), durable_end(), considered_ + kTrimmedPerTurn});
   // Many at once, so that their memory merges in the heap, and malloc has few cold blocks to sort.
   const std::uint64_t resident = archive.resident_bytes();

@@ -48,12 +48,6 @@ class LogStore {
   // then: it would stay in memory, and every later vote would wait for it.
   [[nodiscard]] bool is_backlogged() const;
   [[nodiscard]] std::uint64_t most_backlog_bytes() const { return budget_.most(); }
-  // Whether it has skipped slots that no snapshot covers yet. They end at the log's base.
-  [[nodiscard]] bool has_hole() const { return snapshot_slot_ < log_.trimmed(); }
-  // The last committed slot to which the snapshot and the log can bring a state machine.
-  [[nodiscard]] Slot runnable_end() const { return has_hole() ? snapshot_slot_ : sync_point(); }
-  // `config` is in force at `base`.
-  [[nodiscard]] bool may_skip_to(Slot base, ConfigNumber config) const;
 
   void promise(const View& view);
   void install(const Generations& generations, ReplicaIndex self);
@@ -77,9 +71,6 @@ class LogStore {
   // A snapshot of `prefix` has been published, whether taken here or fetched. `config` is the
   // snapshot's.
   void note_snapshot(const Prefix& prefix, const ClusterConfig& config);
-  // Makes the log begin at `base`, though no snapshot covers that. `next` follows it, and both are
-  // committed. The disk needs that entry's digest, to prove what peers give it for the hole.
-  void skip_to(const Prefix& base, Entry next);
   // Frees some of what the snapshot covers, but nothing after `needed`.
   void trim(Slot needed, std::uint64_t tail_bytes);
   // Moves the older entries out of memory, a few at each call. That includes those that have yet to

@@ -72,14 +72,6 @@ bool Repair::advance(Instant now) {
   return false;
 }
 
-bool Repair::must_abstain() const {
-  if (!storage_.may_be_mended()) return false;
-  if (!work_) return true;
-  const std::optional<LastWrite>& last_write = work_->last_write;
-  return last_write && last_write->has_skipped && replica_.origin() <= last_write->log.origin &&
-         !is_given_up(last_write->hard_state, replica_.status());
-}
-
 void Repair::begin_once(Instant now) {
   if (work_) return;
   Salvage found = storage_.salvage(own_snapshot().mark.slot);

@@ -38,10 +38,6 @@ class Repair {
   // log, or have been replaced. Nothing for any other disk. They are valid until the next turn.
   [[nodiscard]] std::vector<const nopaxos::Entry*> beyond_damage(nopaxos::Slot slot, Instant now);
 
-  // Whether the disk may be lost only through slots that it skipped. It has forgotten nothing then,
-  // so no election may count it among the f disks that can have.
-  [[nodiscard]] bool must_abstain() const;
-
   // Nothing unless it is fetching.
   [[nodiscard]] std::optional<nopaxos::Lack> lack() const;
   // How much it has of a peer's snapshot, from 1, if it is copying one.

@@ -91,27 +91,6 @@ TEST_F(LogStoreTest, APromisePassesABacklogButAViewDoesNot) {
   EXPECT_EQ(log_store.durable_end(), log_store.log().end());
 }
 
-TEST_F(LogStoreTest, ASkipKeepsWhatFollowsInALogThatAgrees) {
-  for (const char* batch : {"d", "e", "f"}) log_store.append(Stamped{batch});
-  const Prefix base = log_store.log().prefix({4});
-  log_store.skip_to(base, Stamped{"e"});
-  sync();
-  EXPECT_EQ(wal.kept, Slot{4});
-  EXPECT_EQ(log_store.durable_end(), Slot{6});
-  EXPECT_TRUE(log_store.has_hole());
-}
-
-TEST_F(LogStoreTest, OnlyASnapshotThatReachesTheEndOfAHoleFillsIt) {
-  const std::vector<LoggedEntry> others = entries_of({"a", "b", "c", "d", "e", "f"});
-  log_store.skip_to(others[4].prefix, others[5].entry);
-  EXPECT_EQ(wal.trimmed, Slot{}) << "the disk keeps what it had";
-  log_store.note_snapshot(others[3].prefix, {kLatestVersion});
-  EXPECT_TRUE(log_store.has_hole());
-  log_store.note_snapshot(others[4].prefix, {kLatestVersion});
-  EXPECT_FALSE(log_store.has_hole());
-  EXPECT_EQ(log_store.log().tip(), others[5].prefix);
-}
-
 TEST(WriteBudget, FollowsTheBandwidthAndNotTheLatency) {
   constexpr std::uint64_t kMegabyte = 1 << 20;
   WriteBudget budget(kLeastBacklogBytes);

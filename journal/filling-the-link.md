@@ -66,6 +66,8 @@ The same window mends the simulator's `burst-3`, whose link is short of datagram
 | or they linger, and the linger doubles, for 10 s after a drop | 0 | 0.08 | 27 |
 | or the linger grows with the age of the oldest uncommitted stamp | 3 | 0.62 | 13.7 |
 
+As committed, the latest handover of seeds 1 to 16 is 0.03 s late.
+
 ## What was not kept
 
 - **Fuller datagrams.** The leader held results for 0.5 ms, answers always lingered, and a round left its last partial batch behind. The run had 675,000 a second, but on calmer hosts: the datagrams for an operation did not fall (0.26 against 0.25).
@@ -79,3 +81,48 @@ The same window mends the simulator's `burst-3`, whose link is short of datagram
 - That the gain lay in trains and fuller datagrams. The earlier count of 0.4 datagrams for an operation had the repairs in it.
 - That a linger which grows with the queue would mend `burst-3`, as [an earlier trial](one-credit-window.md#two-old-misses-in-the-simulator) suggested. Beside the window it made handovers later.
 - That Tidelock used half of its link. The bare figure was one way, and from a faster machine.
+
+## At full size
+
+The second set ran the whole workload at its full rate, with this round's other changes too. **The target of a million a second was missed.** "Stolen" is the cores that each replica lost to its host, for those that lost over one.
+These are all its runs at that rate, in order. We replaced three replicas' machines before the last. No run lost a live lease or gave a wrong answer, apart from the late leases.
+
+| commit | completed a second | of those offered | longest stall | sequencers replaced | leases late or overdue | beliefs lapsed | stolen |
+|---|---|---|---|---|---|---|---|
+| 5205a463 | 404,000 | 55% | **5.9 s** | 5 | 4,517 | **32,343** | 2.4, 1.9, 1.7 |
+| 9f0c80d8 | 560,000 | 70% | 123 ms | 3 | 11,079 | 0 | 3.1, 1.0 |
+| 5205a463, with five copies | 532,000 | 69% | 48 ms | 0 | 0 | 0 | 2.6, 2.6, 1.1; the sequencer 1.2 |
+| 5205a463, whose fetcher ignores queues under 20 ms | 889,000 | 94% | 27 ms | 0 | 0 | 0 | 2.2, 1.2 |
+| f4fb08f1 | 654,000 | 79% | 265 ms | 4 | 0 | 0 | 3.6, 2.8, 1.6 |
+| 9f0c80d8 | 488,000 | 65% | 271 ms | 5 | 5,811 | 0 | 3.6, 1.9 |
+| f4fb08f1 | **814,000** | 89% | 15 ms | 0 | 0 | 0 | 2.4 |
+
+- **The first run found a fault in [the new fetcher](one-fetcher.md),** which f4fb08f1 mends. Followers that had fallen behind took 2.5 to 13 s to enter a view, and afterwards 0.3 s at most. Five runs that paused or starved one follower, at 410,000 and 700,000 a second, did not show it clearly.
+- **A starved majority still costs a healthy sequencer its session** (`no_answers`). That happened in both runs in which three replicas were starved and stamps were relayed, and not in the one with five copies. We did not trace it.
+- Most runs also replaced a leader as silent, often during the setup.
+
+### Where the time goes
+
+This is the last run. Threads are in percent of a core: computing, in the kernel (mostly sending), and waiting for a core. They slept for the rest.
+
+| | the least, and how counted | measured | where the time went | why the last were last |
+|---|---|---|---|---|
+| the ceiling | 1,380,000 a second: the bare link passed 236,000 datagrams out while a third came back, and an operation needs 0.17. With half coming back, as here, it is less | 814,000 | **The sequencer's tunnel: 21, 64, 3,** with 170 MB/s out and 73 in. Its loop: 65, 14, 6. Followers' execution: 77 to 86, 3, 1. Their loops: 35, 14, 1. A proxy: 30, 15, 9. Disks: 19 to 38% busy. | The excess waited at the clients and frontends until it timed out. The link dropped 300 datagrams a second. |
+| a call at 702,000 a second, in a run of 15 s | 9 ms: three round trips and a sync | p50 37 ms, p99 251 ms; p99 93 ms in the median 100 ms | The tunnel: 21, 58, 3. The sequencer's loop: 60, 14, 5. Execution: 45 to 77. | The leader lost 1.3 cores to its host, and a follower 3.8. |
+
+**Three stages now stand in the way together:** the tunnel at 85 to 92%, the sequencer's loop at about 80%, and the followers' execution at about 80%. Two copies moved the limit by only 7%.
+
+### Faults
+
+They ran at f4fb08f1 and 700,000 a second, which had completed every call in that short run. **By then it no longer held:** the sequencers' machines lost 0.8 to 2.4 cores, and each run had a backlog before its fault.
+So these show what is safe in an overload, and not how soon the service is normal. None had a violation or lost a live lease.
+
+| fault | longest stall | completed | beliefs lapsed | leases overdue | afterwards |
+|---|---|---|---|---|---|
+| a zone is cut off for 15 s, with the leader, a follower, the sequencer and two proxies | 130 ms | 78% | 0 | 0 | The standby's machine was starved, and served 180,000 to 530,000 a second until it was replaced as silent. |
+| the same, with the standby in place of the sequencer | 48 ms | 96% | 0 | 0 | The rate was back in the next second. |
+| all replicas lose power for 4 s | 10.0 s | 83% | 197,966 | 345 | The first answers came 6 s after the restart, and 550,000 a second from 7 s. |
+
+We did not record which followers were relays at those moments. Each zone held one of the four followers.
+
+The two sets took 110 core-hours. We did not run twice the ceiling, nor an MTU above 1450.

@@ -67,6 +67,7 @@ Below the threshold no message changes. An idle cluster and a lone client are fa
 With 1% loss the sequencer sent 3.07 copies of each stamp there, against 5.05. A stamp that a relay misses is asked for twice.
 When one relay is cut off, answers pause for under 4 ms there, and when both are, for under 12 ms. Within 100 ms the sequencer sends three copies again (`Relays.TheLossOfRelaysIsNoOutageAndAddsNoCopies`).
 Real servers serve through the loss of each follower in a test, but we did not time that under load.
+On separate machines, at about 550,000 a second, the loss of a zone with the leader and a follower [stalled calls for 48 and 130 ms](filling-the-link.md#faults). Whether that follower was a relay was not recorded.
 
 ## Two copies
 

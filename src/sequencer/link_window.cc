@@ -34,7 +34,7 @@ LinkWindow::LinkWindow(const Settings& settings, Slot opened_at, Instant now)
       stamped_before_(opened_at) {}
 
 void LinkWindow::note_repair(Instant now) {
-  const double stamps = std::max<double>(per_period_, lead(stamped_, stamped_before_));
+  const double stamps = std::max(per_period_, static_cast<double>(lead(stamped_, stamped_before_)));
   if (++repairs_ >= std::max(stamps / kStampsPerRepair, kFewestRepairs)) dropped_at_ = now;
 }
 
@@ -55,7 +55,8 @@ void LinkWindow::pass(Slot slot) {
 
 void LinkWindow::advance(Instant now) {
   if (const Duration period = now - period_began_at_; period >= kPeriod) {
-    const std::uint64_t stamps = lead(stamped_, std::exchange(stamped_before_, stamped_));
+    const auto stamps =
+        static_cast<double>(lead(stamped_, std::exchange(stamped_before_, stamped_)));
     per_period_ = std::max(stamps * (1.0 * kPeriod / period), per_period_ * kRateKept);
     period_began_at_ = now;
     repairs_ = 0;

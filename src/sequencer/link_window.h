@@ -54,9 +54,9 @@ class LinkWindow {
   Instant dropped_at_ = Instant::min();
 
   Instant period_began_at_;
-  Slot stamped_before_;        // This period.
-  std::uint64_t repairs_ = 0;  // In it.
-  double per_period_ = 0;      // Stamps, the most of late.
+  Slot stamped_before_;    // This period.
+  double repairs_ = 0;     // In it.
+  double per_period_ = 0;  // Stamps, the most of late.
 };
 
 }  // namespace tidelock::nopaxos

@@ -97,7 +97,7 @@ These are all its runs at that rate, in order. We replaced three replicas' machi
 | 9f0c80d8 | 488,000 | 65% | 271 ms | 5 | 5,811 | 0 | 3.6, 1.9 |
 | f4fb08f1 | **814,000** | 89% | 15 ms | 0 | 0 | 0 | 2.4 |
 
-- **The first run found a fault in [the new fetcher](one-fetcher.md),** which f4fb08f1 mends. Followers that had fallen behind took 2.5 to 13 s to enter a view, and afterwards 0.3 s at most. Five runs that paused or starved one follower, at 410,000 and 700,000 a second, did not show it clearly.
+- **The first run found a fault in [the new fetcher](one-fetcher.md),** which f4fb08f1 mends. Followers that had fallen behind took 2.5 to 13 s to enter a view, and afterwards 0.3 s at most. Five shorter runs paused or starved one follower. One of them, at 700,000 a second, showed it again, with a stall of 1.1 s; at 410,000 it did not show.
 - **A starved majority still costs a healthy sequencer its session** (`no_answers`). That happened in both runs in which three replicas were starved and stamps were relayed, and not in the one with five copies. We did not trace it.
 - Most runs also replaced a leader as silent, often during the setup.
 
@@ -123,6 +123,6 @@ So these show what is safe in an overload, and not how soon the service is norma
 | the same, with the standby in place of the sequencer | 48 ms | 96% | 0 | 0 | The rate was back in the next second. |
 | all replicas lose power for 4 s | 10.0 s | 83% | 197,966 | 345 | The first answers came 6 s after the restart, and 550,000 a second from 7 s. |
 
-We did not record which followers were relays at those moments. Each zone held one of the four followers.
+We did not record which followers were relays at those moments.
 
 The two sets took 110 core-hours. We did not run twice the ceiling, nor an MTU above 1450.

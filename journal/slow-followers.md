@@ -76,7 +76,7 @@ All on one busy machine. The review's cases have five real replicas, and 3 MB of
 | the bench's `slow-follower`: 226,000 a second, a million leases, 5 MiB/s for 20 s, and then the leader and a follower die | not run; the review's like case stood for 40 s | a stall of 3.8 s, and then 115,000 to 152,000 a second | both, with a budget of 1 s |
 
 Of those 3.8 s, 1.9 went to the election's two writes, 1.1 to weighing the offer, and the rest to one more view. The limit is the 1 s of weighing and four small writes.
-With the throttled follower not needed, p99 stayed at 2.0 to 3.5 ms in that run's sampled windows. BOUNDALONE A healthy cluster was not timed beside 0.5.0: its path gains a few comparisons in each turn.
+With the throttled follower not needed, p99 stayed at 2.0 to 3.5 ms in that run's sampled windows. **With the bound alone, as in the product,** limits-2 gained 10 MiB and core-3 24 MB, and limits-1 still stood for over 30 s. A healthy cluster was not timed beside 0.5.0: its path gains a few comparisons in each turn.
 
 The patch's form of the trial `slow followers`, before it drew old copies, passed 2,906 seeds. The first 2,422 took 512 shortcuts, restarted with a hole 258 times, and served through two holes 42 times.
 

@@ -25,15 +25,21 @@ class Pacer {
   void note_socketful(Duration took) { socketfuls_ = {took, socketfuls_[0]}; }
   void note_caught_up() { socketfuls_ = {}; }
 
-  [[nodiscard]] nopaxos::Credit credit(Backlog::Round round, Instant now) {
+  void advance(Backlog::Round round, Instant now) {
     // A burst at an idle frontend meets a rate that has yet to grow, and drains far sooner.
     backlog_since_ = round.length > 0ns ? std::min(backlog_since_, now) : kNever;
     round.length = std::min(round.length, now - std::min(backlog_since_, now));
+    round_ = round;
     // One long socketful is only a stall of this thread. And if one host fills the socket, a pace
     // would only give it the others' room.
-    const Duration in_socket =
+    in_socket_ =
         lead_ < kClearLead ? std::max(std::ranges::min(socketfuls_) - kHarmlessInSocket, 0ns) : 0ns;
-    const Duration pace = kPacePerSocketWait * in_socket + kPacePerRound * round.length;
+  }
+
+  // As of the last advance(). No principal sees a longer one.
+  [[nodiscard]] Backlog::Round round() const { return round_; }
+  [[nodiscard]] nopaxos::Credit credit(Backlog::Round round) const {
+    const Duration pace = kPacePerSocketWait * in_socket_ + kPacePerRound * round.length;
     if (pace < kLeastPace) return {};
     nopaxos::Credit credit{std::min(std::chrono::floor<nopaxos::Micros>(pace), nopaxos::kMaxPace)};
     if (round.length >= kLongRound) {
@@ -57,6 +63,8 @@ class Pacer {
   static constexpr int kClearLead = 64;
 
   std::array<Duration, 2> socketfuls_{};  // The last two.
+  Duration in_socket_{};
+  Backlog::Round round_;
   Instant backlog_since_ = kNever;
   Host busiest_{};
   int lead_ = 0;

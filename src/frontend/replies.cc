@@ -26,11 +26,6 @@ void Replies::set_advice(Duration wait, bool crowded, Instant now) {
   now_ = now;
 }
 
-void Replies::set_credit(const nopaxos::Credit& credit) {
-  credit_.clear();
-  if (credit.pace > 0us) wire::put(credit_, ToClient(credit));
-}
-
 void Replies::set_in_service(const InService& in_service) {
   in_service_ = in_service;
   if (!in_service.frontends.empty()) last_in_service_ = in_service.frontends;
@@ -111,13 +106,14 @@ void Replies::send(Buffer& buffer) {
   if (buffer.messages.empty()) return;
   datagram_.clear();
   if (const std::optional arrival = std::exchange(buffer.arrival, std::nullopt)) {
-    buffer.messages += credit_;
+    add_credit(*arrival, buffer.messages);
     add_advice(*arrival);
     const std::size_t advice_size = datagram_.size();
     add_route(buffer.connection, *arrival, in_service_.frontends);
     if (datagram_.size() > advice_size &&
         datagram_.size() + buffer.messages.size() > wire::kFullMessage) {
-      outlet_.to_client(buffer.connection, datagram_ += credit_);
+      add_credit(*arrival, datagram_);
+      outlet_.to_client(buffer.connection, datagram_);
       datagram_.resize(advice_size);
     }
   }
@@ -132,7 +128,13 @@ void Replies::advise(ConnectionId connection, const Arrival& arrival) {
   add_advice(arrival);
   // The list is empty for a moment after each change, which is just when a frontend says farewell.
   add_route(connection, arrival, last_in_service_.empty() ? sequencers_ : last_in_service_);
-  outlet_.to_client(connection, datagram_ += credit_);
+  add_credit(arrival, datagram_);
+  outlet_.to_client(connection, datagram_);
+}
+
+void Replies::add_credit(const Arrival& arrival, Bytes& messages) const {
+  const nopaxos::Credit credit = credit_of_(arrival.account);
+  if (credit.pace > 0us) wire::put(messages, ToClient(credit));
 }
 
 void Replies::add_advice(const Arrival& arrival) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <vector>
 
 #include "frontend/call.h"
@@ -14,11 +15,15 @@ namespace tidelock::frontend {
 // for flush().
 class Replies {
  public:
-  Replies(Outlet& outlet, nopaxos::Endpoint self, std::size_t route_length)
-      : outlet_(outlet), self_(std::move(self)), route_length_(route_length) {}
+  using CreditOf = std::function<nopaxos::Credit(const Account*)>;
+
+  Replies(Outlet& outlet, nopaxos::Endpoint self, std::size_t route_length, CreditOf credit_of)
+      : outlet_(outlet),
+        self_(std::move(self)),
+        route_length_(route_length),
+        credit_of_(std::move(credit_of)) {}
 
   void set_advice(Duration wait, bool crowded, Instant now);  // For the datagrams from now on.
-  void set_credit(const nopaxos::Credit& credit);             // Likewise.
   void set_in_service(const nopaxos::InService& in_service);
   void set_sequencers(std::vector<nopaxos::Endpoint> sequencers);  // For the Fallbacks.
   void set_zones(ZoneMap zones) { zones_ = std::move(zones); }
@@ -49,6 +54,7 @@ class Replies {
   [[nodiscard]] Buffer& buffer_for(nopaxos::ConnectionId connection, std::size_t room);
   [[nodiscard]] ByteView certified() const { return ByteView(proof_).substr(members_size_); }
   void send(Buffer& buffer);
+  void add_credit(const Arrival& arrival, Bytes& messages) const;
   void add_advice(const Arrival& arrival);
   void add_route(nopaxos::ConnectionId connection, const Arrival& arrival,
                  const std::vector<nopaxos::Endpoint>& frontends);
@@ -56,10 +62,10 @@ class Replies {
   Outlet& outlet_;
   nopaxos::Endpoint self_;
   std::size_t route_length_;
+  CreditOf credit_of_;
   Instant now_;
   nopaxos::Micros wait_{};
   bool crowded_ = false;
-  Bytes credit_;  // Encoded, or empty if there is no limit.
   nopaxos::InService in_service_;
   std::vector<nopaxos::Endpoint> last_in_service_;  // The last such list that was not empty.
   std::vector<nopaxos::Endpoint> sequencers_;

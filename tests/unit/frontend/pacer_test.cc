@@ -73,6 +73,15 @@ TEST_F(Pacing, DividesAQuarterOfASecondAmongTheConnectionsThatWait) {
   EXPECT_EQ(credit.calls, 0);
 }
 
+TEST_F(Pacing, OnePrincipalsBacklogLimitsNoOtherPrincipalsCalls) {
+  queue(240, 4);
+  run_for(1500ms);
+  ASSERT_EQ(given().pace, nopaxos::kMaxPace);
+  ada = Client{2, leases::kOperator};
+  EXPECT_LE(given().pace, 20ms);
+  EXPECT_EQ(credit.calls, 0);
+}
+
 TEST_F(Pacing, OneHostsBacklogLimitsNobodysCalls) {
   queue(1, 5000);
   run_for(300ms);

@@ -114,6 +114,7 @@ One file each: how it showed, its cause, the fix, and the test. [costs-since-deb
 - [a-ticket-given-back](a-ticket-given-back.md): a gateway released an adopter's ticket.
 - [upkeep-behind-a-backlog](upkeep-behind-a-backlog.md): a backlog cost gangs their places, and let rivals into adoptions.
 - [a-refused-stream-held-up-renewals](a-refused-stream-held-up-renewals.md): at `--max-results`, long answers delayed renewals by hand.
+- [one-principals-credit-paced-all](one-principals-credit-paced-all.md): an overloaded principal slowed the clients of quiet ones.
 - [large-holders-fell-back-to-plain-renewals](large-holders-fell-back-to-plain-renewals.md): they lost leases when groups or a right ran out.
 - [go-called-silence-busy](go-called-silence-busy.md): Go said that a gang of unused names was busy.
 - [a-shielded-wait-for-lost-its-late-job](a-shielded-wait-for-lost-its-late-job.md): a Python clean-up job under a shielded `wait_for` never ran.

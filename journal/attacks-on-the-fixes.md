@@ -1,6 +1,6 @@
 # Independent tests of the fixes after 0.5.0
 
-Three independent tests took 8d938d14 as a whole. Six more each read a group of fixes, and tried to break it on real processes. Each find has its id in a [bug record](bugs/README.md).
+Three independent tests took 8d938d14 as a whole. Nine more each read a group of fixes, and tried to break it on real processes. Each find has its id in a [bug record](bugs/README.md).
 
 | test | finds | lost data | two holders | still open |
 |---|---|---|---|---|

@@ -61,7 +61,7 @@ test:
 test-all:
 	@echo "make test-all: make test, and the dashboards, sanitizers, audit, fuzzers, models and lint."
 	@echo "It installs what make test does, and Chromium, Prometheus, Patroni, Clang and Spin. It takes"
-	@echo "over an hour on four cores, or 20 to 30 minutes on 32, and 11 GB of disk."
+	@echo "over an hour on four cores, or 30 to 45 minutes on 32, and 30 GB of disk."
 	@tools/install build test clients dashboards audit etcd faults fuzz spec lint
 	@tests/run all
 

@@ -105,6 +105,7 @@ Entries from before release 0.5.0 use [older words](layout-and-names.md#old-word
 - [a-million-on-separate-machines](a-million-on-separate-machines.md): the second target on virtual machines in three zones, with a lost zone, a power cut and an upgrade.
 - [separate-machines-at-version-4](separate-machines-at-version-4.md): what compact slots gain on a real link, which is still the limit, and what three copies would.
 - [where-the-time-goes](where-the-time-goes.md): the main job at full size beside its limit, thread by thread, and with a lost zone.
+- [speed-at-0.6](speed-at-0.6.md): the targets beside release 0.5.0, each change's gain, and what stands in the way.
 - [lanes](lanes.md): execution on several cores, with results that depend on the log alone.
 - [a-cheaper-router](a-cheaper-router.md): a fifth off the router, and why fetching for many slots at once gains nothing.
 - [fewer-cache-lines](fewer-cache-lines.md): an index with one cache line for each lookup, followers without threads, and why a better compiler gains little.

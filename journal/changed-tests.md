@@ -450,12 +450,15 @@ Unless its row says otherwise, each was read by someone who did not write it.
 | `log_tails.py earlier-release` rolls its empty replicas | It demands a refusal for each old replica. After the loss two go back to the old release on empty disks, so they still fetch the new history's snapshot. The old command must be ignored both by new replicas alone and, as before, by one beside two old ones. |
 | `TestAnOvertakenCallWinsUnlessItWouldUndoAProclaim` replaces `TestAnOvertakenCallLeavesTheKeyToTheOther` | That asserted the wait without a put that review-f1 showed to be wrong, and then the timeout that review-h1 did. Now both calls must keep their place and win, and a `Proclaim` must stay. It no longer demands that a waiting key is untouched. |
 | `TestEveryCallThatWaitsWithAKeyFailsWhenItIsDeleted`, `test_a_thread_that_waited_at_a_condition_takes_no_further_step` | Stricter: the first tries `Lock` too, and the second the default `Condition()` again. |
-| `log_tails.py earlier-release` rolls its empty replicas | It demands a refusal for each old replica. After the loss two go back to the old release on empty disks, so they still fetch the new history's snapshot. |
-| `Laggard.CatchesUpThoughMoreThanSuchAStep…` has segments of the shipped size | Not yet read by another. The same load, disk and bound. With segments of 64 KiB each write took several syncs, so that disk was slower than the log, and caught up only in memory. |
-| `Sweep.TheSeedsWhoseNeededSlowDisk…` replaces `Sweep.CallsEndInTimeThough…` | Not yet read by another. It keeps the assertion, but no longer expects a slow call, which timing now decides. Stories of `NeededDisk` are that issue's expected failures. |
 | `AtThePeak.EveryBoundHolds` has no excuse for `burst-3` | Stricter: its handover may be 100 ms late, where it could be 1 s. |
-| `Backlog.CatchingUpSlowsDown…` | Stricter: the expected failure is an ordinary test. Not read by a second person. |
-| two tests of the pace in `AsksTest` are gone | Bulk transfers left `Asks`. `Fetcher.KeepsToTheOperatorsLimit…` and `Fetcher.RandomLoss…` check the pace and the copies. Not read by a second person. |
-| `BulkRequests.*` | Stricter: no long request is answered before the turn's votes. Not read by a second person. |
-| `UntracedSeeds.*` | As strict. Each runs its world with several seeds, so that a change of timing does not pass for a fix. Not read by a second person. |
-| `Disks.DamageToALog…` restarts the sequencers before it writes its segments | The same assertions. A long log is now adopted from followers, which could give the entry. Not read by a second person. |
+| `Laggard.CatchesUpThoughMoreThanSuchAStep…` has segments of the shipped size | **Weaker** in its set-up, for a deliberate change. The load, the disk's 600 ms and the bound of 5 s are the same. But with segments of 64 KiB each write took several syncs, so that disk was slower than the log and caught up only in memory, which the bounded backlog forbids. With 8 MiB it hardly meets a new segment. Only `Laggard.WritesItsBacklog…`, at 40 ms, still has the small ones. |
+| `Sweep.TheSeedsWhoseNeededSlowDisk…` replaces `Sweep.CallsEndInTimeThough…` | As strict about faults: the same two seeds may miss only "a call was slow". Slightly **weaker** as a record: it passes whether or not they are slow, so it no longer shows the issue or its end. Three stories of `NeededDisk` are still expected failures. |
+| two tests of the pace in `AsksTest` are gone | `Fetcher.RandomLoss…` is stricter about copies (2.5% against 15%). A second reader missed the scaled pace with turns 500 µs apart, and `Fetcher.KeepsALargeStatesHigherLimit…` now has that, to the same 5%. |
+| `Disks.DamageToALog…` restarts the sequencers before it writes its segments | **Weaker.** The last assertions are the same. But the failover, and the renewal after it, now come before the damage. So it no longer shows that a view changes and serves over four damaged logs, or that a laggard gets past the damage while it adopts a long log. That is now fetched from followers, which could give the entry. |
+| `BulkRequests.*` | Stricter: no long request is answered before the turn's votes, and the pile's bound is four lower. A second reader agrees. |
+| `UntracedSeeds.*` | As strict: the issue counts as gone only after 32 or 1,000 runs of one world. Each stops at its first miss. `SixFailovers…` now has the world of the seed that found it, and no longer runs seeds 34, 309 and 445. |
+| `Backlog.CatchingUpSlowsDown…` | Stricter: the expected failure is an ordinary test. A second reader agrees. |
+| `AnyCrew.*` in `lanes/threads_test.cc` gives each job a sync point | As strict: the same fingerprints, and still over 100 runs of the crew. A follower now uses threads only if it is far behind, so half of its stretches are. The added draw changes each seed's schedule. |
+| `Backlog.AFollowerWhoseDiskHangs…`, `ReturningZone.ReplacesNoSequencer…` | Stricter: each expected failure is an ordinary test, with the same set-up and bound. |
+| the simulator's seeds draw relays, narrow links, a small backlog and disks of low bandwidth | Stricter as a sweep; no checker changed. But `Nemesis::slow_disk` takes a new draw, and 30% of its faults now limit bandwidth in place of latency. So a named seed that meets that fault no longer replays the run for which it was named. |
+| the rigs of the client's and the frontend's unit tests carry a `Credit` | As strict: there is none unless a test sets one. |

@@ -17,7 +17,8 @@ namespace tidelock::frontend {
 class Pacer {
  public:
   // A weighted majority vote finds a host that sends over a quarter of the datagrams.
-  void note_datagram(const Host& sender) {
+  void note_datagram(const Host& sender, Account& account) {
+    principals_.note_datagram(account.datagrams);
     if (lead_ == 0) busiest_ = sender;
     lead_ = sender == busiest_ ? std::min(lead_ + 3, 2 * kClearLead) : lead_ - 1;
   }
@@ -38,8 +39,12 @@ class Pacer {
 
   // As of the last advance(). No principal sees a longer one.
   [[nodiscard]] Backlog::Round round() const { return round_; }
-  [[nodiscard]] nopaxos::Credit credit(Backlog::Round round) const {
-    const Duration pace = kPacePerSocketWait * in_socket_ + kPacePerRound * round.length;
+  // Without an account, it is the least that any gets. Pacing a quiet one would drain no socket.
+  [[nodiscard]] nopaxos::Credit credit(Backlog::Round round,
+                                       const Account* account = nullptr) const {
+    const bool is_quiet = account != nullptr && principals_.is_quiet(account->datagrams);
+    const Duration pace =
+        (is_quiet ? 0ns : kPacePerSocketWait * in_socket_) + kPacePerRound * round.length;
     if (pace < kLeastPace) return {};
     nopaxos::Credit credit{std::min(std::chrono::floor<nopaxos::Micros>(pace), nopaxos::kMaxPace)};
     if (round.length >= kLongRound) {
@@ -66,6 +71,7 @@ class Pacer {
   Duration in_socket_{};
   Backlog::Round round_;
   Instant backlog_since_ = kNever;
+  SenderShares principals_;
   Host busiest_{};
   int lead_ = 0;
 };

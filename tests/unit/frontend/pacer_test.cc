@@ -60,6 +60,18 @@ TEST_F(Pacing, LeavesOutAQueueInTheSocketThatOneHostMakes) {
   EXPECT_EQ(given().pace, 0ms);
 }
 
+TEST_F(Pacing, AQueueInTheSocketPacesOnlyThePrincipalsThatMakeIt) {
+  for (int i = 0; i < 10'000; ++i) {
+    Client runner{static_cast<std::uint8_t>(10 + i % 200)};
+    retry(runner, 1);
+  }
+  serve();
+  for (int i = 0; i < 3; ++i) read_a_socketful_in(30ms);
+  EXPECT_EQ(given().pace, 200ms);
+  ada = Client{2, leases::kOperator};
+  EXPECT_EQ(given().pace, 0ms);
+}
+
 TEST_F(Pacing, DividesAQuarterOfASecondAmongTheConnectionsThatWait) {
   queue(100, 4);
   run_for(10ms);

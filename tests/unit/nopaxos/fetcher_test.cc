@@ -18,6 +18,8 @@ struct Route {
   std::size_t fetchers = 1;
   Settings settings{};
   Urgency urgency{};
+  double scale = 1;
+  Duration least_turn = 20us;
 };
 
 // Fetchers that pull endless sequences of full items through one donor's link, in simulated time.
@@ -44,7 +46,7 @@ class Pull {
       }
       for (std::size_t index = 0; index < ends_.size(); ++index) next = std::min(next, turn(index));
       if (!coming_.empty()) next = std::min(next, coming_.begin()->first);
-      now_ = std::max(next, now_ + 20us);
+      now_ = std::max(next, now_ + route.least_turn);
     }
   }
   void pause_donor(Duration duration) { turn_at_ = now_ + duration; }
@@ -73,6 +75,7 @@ class Pull {
     End& end = ends_[index];
     while (end.early.erase(end.first) > 0) ++end.first;
     end.fetcher.set_urgency(route.urgency);
+    end.fetcher.set_scale(route.scale);
     Agenda agenda;
     agenda.set_time(now_);
     const auto have = [&](std::uint64_t item) { return end.early.contains(item); };
@@ -239,6 +242,17 @@ TEST(Fetcher, KeepsToTheOperatorsLimitThoughAnswersAreLost) {
       {.bits_per_second = 10e9, .loss = 0.01, .settings = {.catch_up_bytes_per_second = kLimit}});
   pull.run_for(2s);
   EXPECT_NEAR(pull.bytes_per_second() / kLimit, 1, 0.05);
+}
+
+TEST(Fetcher, KeepsALargeStatesHigherLimitThoughItsTurnsAreRare) {
+  constexpr std::uint64_t kLimit = 80 << 20;
+  Pull pull({.bits_per_second = 10e9,
+             .loss = 0.01,
+             .settings = {.catch_up_bytes_per_second = kLimit},
+             .scale = kMostCatchUpScale,
+             .least_turn = 500us});
+  pull.run_for(2s);
+  EXPECT_NEAR(pull.bytes_per_second() / kLimit / kMostCatchUpScale, 1, 0.05);
 }
 
 }  // namespace
